@@ -226,6 +226,10 @@ public enum EngineFeature {
 
   /** Rows come from release 0.6.0 or later. Migrations use its start time. */
   RELEASE_0_6_WRITES(6),
+  /** An evaluation stores what each rule read, and the next one runs only the affected rules. */
+  RULE_DEPENDENCIES(6),
+  /** A finding is appended without a read, and causes an evaluation only if a rule reads it. */
+  BLIND_FINDINGS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

@@ -1,55 +1,50 @@
 package com.cireda.ledger.engine.actions;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.engine.catalog.DeviceAuthors;
+import com.cireda.ledger.engine.chart.ChartStore;
+import com.cireda.ledger.engine.chart.RuleChart;
+import com.cireda.ledger.engine.chart.TimelineChart;
+import com.cireda.ledger.engine.chart.Triggers;
 import com.cireda.ledger.engine.evaluation.ApplyContext;
+import com.cireda.ledger.engine.evaluation.EvaluationRows;
 import com.cireda.ledger.engine.evaluation.Evaluator;
 import com.cireda.ledger.engine.evaluation.MemberEvaluation;
-import com.cireda.ledger.engine.event.FlatCitation;
+import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.FlatMemberSync;
 import com.cireda.ledger.engine.event.FlatState;
 import com.cireda.ledger.engine.event.Recommendations;
-import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.freshness.Environment;
+import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.member.MemberStore;
 import com.cireda.ledger.engine.reviews.UnreadEvidence;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
-import com.cireda.ledger.engine.timeline.RecordKey;
-import com.cireda.ledger.engine.timeline.Timeline;
+import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.writes.FeedIndexer;
-import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Cause;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Continuation;
 import com.cireda.ledger.model.DecidedAction;
+import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.EvaluationResult;
 import com.cireda.ledger.model.Fact;
-import com.cireda.ledger.model.Member;
+import com.cireda.ledger.model.HolderFacts;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.RecommendationState;
-import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.ReviewItem;
 import com.cireda.ledger.model.ReviewItems;
 import com.cireda.ledger.model.Verdict;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one sync's actions on one member if they include findings. The findings are decided and
@@ -63,22 +58,15 @@ abstract sealed class FindingApplication
   final MemberStore store;
   final ApplyContext context;
   final DeviceAuthors authors;
-  final String deviceId;
   final String memberId;
+  final EvaluationRows rows;
 
-  /** In sequence order, like the indexes of the next two fields. */
-  final List<FlatCitation> citations;
-
-  final Verdict[] verdicts;
-
-  /** A referred finding has the index of the member's next finding, or the citations' count. */
-  final NavigableMap<Integer, List<Fact>> factsByIndex = new TreeMap<>();
-
+  private final String deviceId;
   private final Evaluator evaluator;
+  private final ChartStore charts;
   private final FlatMemberSync sync;
-
-  /** The store does not show this entry's writes. */
-  private final Map<VersionId, RecommendationVersion> writtenVersions = new HashMap<>();
+  private final FlatEvent latestEvent;
+  private @Nullable Freshness freshness;
 
   FindingApplication(
       MemberStore store,
@@ -88,40 +76,86 @@ abstract sealed class FindingApplication
       String deviceId,
       FlatMemberSync sync) {
     this.store = store;
-    this.evaluator =
-        evaluator.withVersionListener(
-            version -> writtenVersions.put(VersionId.of(version), version));
     this.context = context;
     this.deviceId = deviceId;
     this.sync = sync;
     authors = DeviceAuthors.of(catalog, deviceId, context.systemTime());
     memberId = Keys.decodeId(sync.memberKey());
-    citations = sync.citations().reversed();
-    verdicts = new Verdict[citations.size()];
+    rows = new EvaluationRows(store, memberId);
+    this.evaluator = evaluator.withListener(rows);
+    charts = evaluator.getCharts();
+    latestEvent = store.readHead(sync.memberKey()).latest();
   }
 
   /**
-   * Adds {@link #factsByIndex} to {@code timeline}, gives each decision its verdict, and returns
-   * the member's next state.
+   * Adds the facts of {@code findings} to {@code chart}, gives each decision its verdict, and
+   * returns the member's next state.
    */
-  abstract FlatState applyInOrder(MemberStore.Head head, Timeline timeline);
+  abstract FlatState applyInOrder(DecidedFindings findings, MemberStore.Head head, RuleChart chart);
 
-  /** The member must be enrolled. */
-  Result applyActions() {
-    Member member = Objects.requireNonNull(store.getHead(memberId)).member();
-    var head = new MemberStore.Head(member, evaluator.refreshState(memberId, context));
-    var state = new AtomicReference<FlatState>();
-    evaluator
-        .getCharts()
-        .visitTimeline(
-            memberId,
-            context.environment(),
-            timeline -> {
-              decideFindings(head, timeline);
-              storeFacts();
-              state.set(applyInOrder(head, timeline));
-            });
-    return new Result(Objects.requireNonNull(state.get()), Arrays.asList(verdicts).reversed());
+  /** {@code stored}, the state of the member's latest event, may be modified. */
+  Result applyActions(FlatState stored, boolean mayBeOutdated) {
+    FlatState state =
+        mayBeOutdated ? FlatState.of(evaluator.refreshState(memberId, context)) : stored;
+    Evaluation evaluation = state.parseEvaluation();
+    Revalidation revalidation = createRevalidation(state);
+    DecidedFindings findings =
+        FindingRecorder.decideWithoutChart(
+            authors, context, deviceId, sync, revalidation, evaluation);
+    if (findings == null) {
+      return applyWithTimeline(readHead(state), revalidation);
+    }
+    HolderFacts group = findings.encodeFacts(memberId, context.environment());
+    boolean isWhole = appendFindings(group, findings);
+    if (isWhole && !Triggers.needsEvaluation(group, evaluation, context.systemTime())) {
+      return new Result(state, revalidation.decideAll(sync.citations()));
+    }
+    MemberStore.Head head = readHead(state);
+    return charts.readRuleChart(
+        memberId, evaluation, context.environment(), chart -> applyToChart(findings, head, chart));
+  }
+
+  private Result applyWithTimeline(MemberStore.Head head, Revalidation revalidation) {
+    Environment environment = context.environment();
+    var result = new AtomicReference<Result>();
+    charts.visitTimeline(
+        memberId,
+        environment,
+        timeline -> {
+          DecidedFindings findings =
+              new FindingRecorder(authors, context, deviceId, sync, timeline.getRecords().values())
+                  .decideFindings(
+                      revalidation,
+                      head.state().getIdentityVersion(),
+                      !head.member().getMergedInto().isEmpty());
+          if (environment.isEnabled(EngineFeature.BLIND_FINDINGS)) {
+            var _ = appendFindings(findings.encodeFacts(memberId, environment), findings);
+          } else if (!findings.factsByIndex().isEmpty()) {
+            findings.replaceFacts(charts.appendMoved(memberId, findings.toBlock(), context));
+          }
+          result.set(
+              applyToChart(findings, head, new TimelineChart(timeline, environment.rules())));
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
+  private Result applyToChart(DecidedFindings findings, MemberStore.Head head, RuleChart chart) {
+    FlatState state = applyInOrder(findings, head, chart);
+    return new Result(state, Arrays.asList(findings.verdicts()).reversed());
+  }
+
+  /** Returns false if the chart has refused a fact, whose marker then replaces it. */
+  private boolean appendFindings(HolderFacts group, DecidedFindings findings) {
+    List<Fact> refused = charts.appendFindings(group, context);
+    if (!refused.isEmpty()) {
+      findings.replaceFacts(ChartLimits.replaceRefused(findings.toBlock(), refused).build());
+    }
+    return refused.isEmpty();
+  }
+
+  private MemberStore.Head readHead(FlatState state) {
+    return new MemberStore.Head(
+        Objects.requireNonNull(store.readProfile(memberId)), state.toMessage());
   }
 
   Revalidation createRevalidation(FlatState state) {
@@ -129,155 +163,67 @@ abstract sealed class FindingApplication
         ByteSpan.ofText(deviceId),
         context,
         state,
-        store.readHead(sync.memberKey()).latest(),
+        latestEvent,
         time -> store.readEvent(sync.memberKey(), time),
         authors.assignments()::getClinicianId);
   }
 
-  private void decideFindings(MemberStore.Head head, Timeline timeline) {
-    Revalidation revalidation = createRevalidation(FlatState.of(head.state()));
-    var recorder =
-        new FindingRecorder(authors, context, deviceId, sync, timeline.getRecords().values());
-    Iterator<DecidedAction> findings =
-        sync.unpackFindings(Collections.nCopies(verdicts.length, Verdict.getDefaultInstance()))
-            .iterator();
-    var referred = new ArrayDeque<>(sync.referredFindings());
-    for (int index = 0; index < citations.size(); index++) {
-      if (!citations.get(index).isFinding()) {
-        continue;
-      }
-      Action action = findings.next().getAction();
-      while (!referred.isEmpty() && referred.getFirst().getSequence() < action.getSequence()) {
-        recorder.markAction(referred.removeFirst());
-      }
-      // The gateway refers a retraction to its own member if its finding was filed under another.
-      boolean isMoved =
-          !referred.isEmpty() && referred.getFirst().getSequence() == action.getSequence();
-      if (isMoved) {
-        referred.removeFirst();
-      }
-      verdicts[index] = revalidation.decideVerdict(citations.get(index));
-      if (verdicts[index].getReason() == Verdict.Reason.APPLIED) {
-        verdicts[index] =
-            isMoved
-                ? FindingRecorder.IN_DOUBT
-                : recorder.applyAction(action, head.state().getIdentityVersion());
-      }
-      // The gateway refers the findings of a merged member to its survivor.
-      if (recorder.awaitsReview(action, verdicts[index])
-          && head.member().getMergedInto().isEmpty()) {
-        recorder.markAction(action);
-      }
-      factsByIndex.put(index, recorder.drainFacts());
-    }
-    referred.forEach(recorder::markAction);
-    factsByIndex.put(citations.size(), recorder.drainFacts());
-    factsByIndex.values().removeIf(List::isEmpty);
-  }
-
-  /** Appends the facts to the stored chart, and replaces each by its stored form. */
-  private void storeFacts() {
-    if (!factsByIndex.isEmpty()) {
-      ChartBlock block =
-          ChartBlock.newBuilder().addAllFacts(Iterables.concat(factsByIndex.values())).build();
-      Iterator<Fact> stored =
-          evaluator.getCharts().appendMoved(memberId, block, context).getFactsList().iterator();
-      factsByIndex.replaceAll(
-          (_, facts) -> ImmutableList.copyOf(Iterators.limit(stored, facts.size())));
-    }
-  }
-
-  /** Extends {@code timeline}, and returns whether {@code facts} can change an evaluation. */
-  boolean addFacts(List<Fact> facts, Timeline timeline) {
-    timeline.addBlock(
-        ChartBlock.newBuilder().setSystemTime(context.systemTime()).addAllFacts(facts).build(),
-        _ -> true);
-    return facts.stream()
-        .anyMatch(fact -> isRetraction(fact) || context.environment().rules().isRelevant(fact));
-  }
-
-  static boolean isRetraction(Fact fact) {
-    return fact.getStatus() != Fact.Status.ACTIVE;
+  ChartBlock createBlock(List<Fact> facts) {
+    return ChartBlock.newBuilder().setSystemTime(context.systemTime()).addAllFacts(facts).build();
   }
 
   /** Other reviews come from stored events, which lack this sync's decisions. */
-  void raiseUnderminedDecisions() {
-    var undermined = new ArrayList<Verdict>();
-    for (int index = 0; index < citations.size(); index++) {
-      undermined.addFirst(
-          isUndermined(index)
-              ? Verdict.getDefaultInstance()
-              : Verdict.newBuilder().setReason(Verdict.Reason.INVALID).build());
-    }
-    for (DecidedAction action : sync.unpackActions(undermined)) {
-      if (action.getVerdict().getReason() == Verdict.Reason.APPLIED) {
-        context
-            .reviews()
-            .addItems(
-                ReviewItems.newBuilder()
-                    .setMemberId(memberId)
-                    .addItems(
-                        ReviewItem.newBuilder()
-                            .setCause(ReviewItem.Cause.RETRACTION)
-                            .setDeviceId(deviceId)
-                            .setActionTime(context.systemTime())
-                            .setAction(action))
-                    .build());
-      }
+  void raiseUnderminedDecisions(DecidedFindings findings) {
+    for (DecidedAction action : findings.listUnderminedDecisions(sync, rows)) {
+      context
+          .reviews()
+          .addItems(
+              ReviewItems.newBuilder()
+                  .setMemberId(memberId)
+                  .addItems(
+                      ReviewItem.newBuilder()
+                          .setCause(ReviewItem.Cause.RETRACTION)
+                          .setDeviceId(deviceId)
+                          .setActionTime(context.systemTime())
+                          .setAction(action))
+                  .build());
     }
   }
 
-  private boolean isUndermined(int index) {
-    FlatCitation citation = citations.get(index);
-    if (citation.isFinding() || !Verdict.getDefaultInstance().equals(verdicts[index])) {
-      return false;
-    }
-    List<RecordKey> retractedKeys =
-        factsByIndex.tailMap(index).values().stream()
-            .flatMap(List::stream)
-            .filter(FindingApplication::isRetraction)
-            .map(RecordKey::of)
-            .toList();
-    return !retractedKeys.isEmpty()
-        && readVersion(
-                RecommendationState.newBuilder()
-                    .setRuleId(citation.ruleId())
-                    .setVersion(citation.version())
-                    .build())
-            .getSupportingList()
-            .stream()
-            .map(RecordKey::of)
-            .anyMatch(retractedKeys::contains);
-  }
-
-  MemberEvaluation createEvaluation(MemberStore.Head current, Timeline timeline) {
+  MemberEvaluation createEvaluation(MemberStore.Head current, RuleChart chart) {
     MemberStore.Head head = backdateEvaluation(current);
     Environment environment = context.environment();
     return new MemberEvaluation(
         environment,
-        context.getFreshness(head.member()),
-        this::readVersion,
-        () -> UnreadEvidence.isCited(store.getReader(), head, timeline, environment),
+        getFreshness(head),
+        rows::readVersion,
+        () -> UnreadEvidence.isCited(store.getReader(), head, chart.getTimeline(), environment),
         head,
-        timeline,
+        chart,
         Set.of(Cause.FACTS));
   }
 
-  List<Fact> listRelevantFacts(Timeline timeline) {
-    return timeline.listEffective(context.environment().rules()::isRelevant);
+  private Freshness getFreshness(MemberStore.Head head) {
+    if (freshness == null) {
+      freshness = context.getFreshness(head.member());
+    }
+    return freshness;
   }
 
   /** Raises the stored actions that this sync's retractions undermine. */
-  void raiseUnderminedActions(MemberStore.Head before, EvaluationResult result, Timeline timeline) {
-    context.reviews().addAfterRetractions(backdateEvaluation(before), result.getState(), timeline);
+  void raiseUnderminedActions(MemberStore.Head before, EvaluationResult result, RuleChart chart) {
+    context
+        .reviews()
+        .addAfterRetractions(backdateEvaluation(before), result.getState(), chart.getTimeline());
   }
 
   /** The findings must count as new, even if this entry has evaluated the member without them. */
   private MemberStore.Head backdateEvaluation(MemberStore.Head head) {
+    if (head.state().getEvaluation().getSystemTime() < context.systemTime()) {
+      return head;
+    }
     MemberState.Builder state = head.state().toBuilder();
-    state
-        .getEvaluationBuilder()
-        .setSystemTime(Math.min(state.getEvaluation().getSystemTime(), context.systemTime() - 1));
+    state.getEvaluationBuilder().setSystemTime(context.systemTime() - 1);
     return new MemberStore.Head(head.member(), state.build());
   }
 
@@ -293,7 +239,8 @@ abstract sealed class FindingApplication
       Map<String, String> confirmers,
       Predicate<RecommendationState> keepsDecision) {
     MemberState.Builder next =
-        evaluator.writeEvaluation(head.member(), result, context).toBuilder().clearContinuations();
+        evaluator.writeEvaluation(memberId, result, getFreshness(head), context).toBuilder()
+            .clearContinuations();
     for (RecommendationState.Builder item : next.getRecommendationsBuilderList()) {
       RecommendationState before = Recommendations.findStanding(head.state(), item.getRuleId());
       if (before == null || item.hasWithdrawal()) {
@@ -324,10 +271,5 @@ abstract sealed class FindingApplication
       }
     }
     return next.build();
-  }
-
-  RecommendationVersion readVersion(RecommendationState state) {
-    RecommendationVersion written = writtenVersions.get(VersionId.of(memberId, state));
-    return written != null ? written : store.getVersion(memberId, state);
   }
 }

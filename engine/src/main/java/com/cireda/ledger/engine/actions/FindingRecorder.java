@@ -2,7 +2,9 @@ package com.cireda.ledger.engine.actions;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.DeviceAuthors;
+import com.cireda.ledger.engine.chart.Triggers;
 import com.cireda.ledger.engine.evaluation.ApplyContext;
+import com.cireda.ledger.engine.event.FlatCitation;
 import com.cireda.ledger.engine.event.FlatMemberSync;
 import com.cireda.ledger.engine.event.PackageIds;
 import com.cireda.ledger.engine.event.Verdicts;
@@ -14,21 +16,29 @@ import com.cireda.ledger.engine.timeline.FindingRetraction;
 import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.DecidedAction;
+import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Verdict;
 import com.google.common.base.Suppliers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one sync's findings and retractions into facts and markers of one member's chart. */
 final class FindingRecorder {
-  static final Verdict IN_DOUBT =
+  private static final Verdict IN_DOUBT =
       Verdict.newBuilder().setReason(Verdict.Reason.OBSERVATION_IN_DOUBT).build();
 
   private final DeviceAuthors authors;
   private final ApplyContext context;
   private final String deviceId;
+  private final FlatMemberSync sync;
   private final String memberId;
   private final LongSupplier lastSequence;
 
@@ -40,6 +50,9 @@ final class FindingRecorder {
   /** Not yet returned by {@link #drainFacts}. */
   private final List<Fact> addedFacts = new ArrayList<>();
 
+  /** Whether a fact or a verdict has depended on more than its action and the member's state. */
+  private boolean hasNeededChart;
+
   FindingRecorder(
       DeviceAuthors authors,
       ApplyContext context,
@@ -49,10 +62,80 @@ final class FindingRecorder {
     this.authors = authors;
     this.context = context;
     this.deviceId = deviceId;
+    this.sync = sync;
     memberId = Keys.decodeId(sync.memberKey());
     lastSequence = Suppliers.memoize(sync::findLastFindingSequence)::get;
     effective = new EffectiveFindings(Findings.listEffective(records));
-    codes = new FindingCodes(context.environment(), () -> records);
+    codes =
+        new FindingCodes(
+            context.environment(),
+            () -> {
+              hasNeededChart = true;
+              return records;
+            });
+  }
+
+  /**
+   * Decides the findings from the member's state alone, so each fact is a new record. Returns null
+   * if that needs the chart or the profile.
+   */
+  static @Nullable DecidedFindings decideWithoutChart(
+      DeviceAuthors authors,
+      ApplyContext context,
+      String deviceId,
+      FlatMemberSync sync,
+      Revalidation revalidation,
+      Evaluation evaluation) {
+    if (!context.environment().isEnabled(EngineFeature.BLIND_FINDINGS)
+        || Triggers.needsAllRecords(evaluation, context.environment())
+        || !sync.referredFindings().isEmpty()
+        || sync.citations().stream().anyMatch(cited -> cited.kind() == Action.Kind.RETRACT_VALUE)) {
+      return null;
+    }
+    var recorder = new FindingRecorder(authors, context, deviceId, sync, List.of());
+    DecidedFindings findings = recorder.decideFindings(revalidation, 0, false);
+    return recorder.hasNeededChart ? null : findings;
+  }
+
+  /**
+   * @param identityVersion that of the member's state
+   * @param isMerged whether the member has a survivor, to which the gateway refers its findings
+   */
+  DecidedFindings decideFindings(Revalidation revalidation, int identityVersion, boolean isMerged) {
+    List<FlatCitation> citations = sync.citations().reversed();
+    var verdicts = new Verdict[citations.size()];
+    var factsByIndex = new TreeMap<Integer, List<Fact>>();
+    Iterator<DecidedAction> findings =
+        sync.unpackFindings(Collections.nCopies(verdicts.length, Verdict.getDefaultInstance()))
+            .iterator();
+    var referred = new ArrayDeque<>(sync.referredFindings());
+    for (int index = 0; index < citations.size(); index++) {
+      if (!citations.get(index).isFinding()) {
+        continue;
+      }
+      Action action = findings.next().getAction();
+      while (!referred.isEmpty() && referred.getFirst().getSequence() < action.getSequence()) {
+        markAction(referred.removeFirst());
+      }
+      // The gateway refers a retraction to its own member if its finding was filed under another.
+      boolean isMoved =
+          !referred.isEmpty() && referred.getFirst().getSequence() == action.getSequence();
+      if (isMoved) {
+        referred.removeFirst();
+      }
+      verdicts[index] = revalidation.decideVerdict(citations.get(index));
+      if (verdicts[index].getReason() == Verdict.Reason.APPLIED) {
+        verdicts[index] = isMoved ? IN_DOUBT : applyAction(action, identityVersion);
+      }
+      if (awaitsReview(action, verdicts[index]) && !isMerged) {
+        markAction(action);
+      }
+      factsByIndex.put(index, drainFacts());
+    }
+    referred.forEach(this::markAction);
+    factsByIndex.put(citations.size(), drainFacts());
+    factsByIndex.values().removeIf(List::isEmpty);
+    return new DecidedFindings(citations, verdicts, factsByIndex);
   }
 
   /** Returns the facts that were added since the last call. */
@@ -70,7 +153,7 @@ final class FindingRecorder {
   }
 
   /** Applies an action that has passed revalidation, and returns its final verdict. */
-  Verdict applyAction(Action action, int identityVersion) {
+  private Verdict applyAction(Action action, int identityVersion) {
     if (action.getKind() == Action.Kind.OBSERVE) {
       addFact(createFinding(action));
       return Verdict.getDefaultInstance();
@@ -109,6 +192,7 @@ final class FindingRecorder {
 
   /** Adds the markers of an action that awaits review. */
   void markAction(Action action) {
+    hasNeededChart = true;
     if (action.getKind() == Action.Kind.OBSERVE) {
       addFact(FindingMarkers.markPossible(createFinding(action), memberId, context.systemTime()));
       return;

@@ -1,18 +1,20 @@
 package com.cireda.ledger.engine.actions;
 
 import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.chart.RuleChart;
 import com.cireda.ledger.engine.evaluation.ApplyContext;
 import com.cireda.ledger.engine.evaluation.Evaluator;
+import com.cireda.ledger.engine.event.FlatCitation;
 import com.cireda.ledger.engine.event.FlatMemberSync;
 import com.cireda.ledger.engine.event.FlatState;
 import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.member.MemberStore;
-import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.EvaluationResult;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.RecommendationVersion;
+import com.cireda.ledger.model.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +41,9 @@ final class LegacyFindingApplication extends FindingApplication {
   }
 
   @Override
-  FlatState applyInOrder(MemberStore.Head head, Timeline timeline) {
+  FlatState applyInOrder(DecidedFindings findings, MemberStore.Head head, RuleChart chart) {
+    List<FlatCitation> citations = findings.citations();
+    Verdict[] verdicts = findings.verdicts();
     FlatState state = FlatState.of(head.state());
     Revalidation earlier = createRevalidation(state);
     var laterIndexes = new ArrayList<Integer>();
@@ -47,12 +51,17 @@ final class LegacyFindingApplication extends FindingApplication {
     boolean needsPreview = false;
     int previewCount = 0;
     for (int index = 0; index < citations.size(); index++) {
-      List<Fact> facts = factsByIndex.get(index);
+      List<Fact> facts = findings.factsByIndex().get(index);
       if (facts != null) {
-        needsPreview |= addFacts(facts, timeline);
+        chart.addFindings(createBlock(facts));
+        needsPreview |=
+            facts.stream()
+                .anyMatch(fact ->
+                    DecidedFindings.isRetraction(fact)
+                        || context.environment().rules().isRelevant(fact));
       } else if (!citations.get(index).isFinding()) {
         if (needsPreview && ++previewCount <= MAX_PREVIEW_COUNT) {
-          changedRuleIds.addAll(listChangedRuleIds(head.state(), evaluateMember(head, timeline)));
+          changedRuleIds.addAll(listChangedRuleIds(head.state(), evaluateMember(head, chart)));
         }
         needsPreview = false;
         if (previewCount > MAX_PREVIEW_COUNT
@@ -63,20 +72,20 @@ final class LegacyFindingApplication extends FindingApplication {
         }
       }
     }
-    if (factsByIndex.isEmpty()) {
+    if (findings.factsByIndex().isEmpty()) {
       return state;
     }
-    raiseUnderminedDecisions();
+    raiseUnderminedDecisions(findings);
     FlatState next =
-        FlatState.of(writeState(new MemberStore.Head(head.member(), state.toMessage()), timeline));
+        FlatState.of(writeState(new MemberStore.Head(head.member(), state.toMessage()), chart));
     Revalidation later = createRevalidation(next);
     laterIndexes.forEach(index -> verdicts[index] = later.decideVerdict(citations.get(index)));
     return next;
   }
 
-  private MemberState writeState(MemberStore.Head head, Timeline timeline) {
-    EvaluationResult result = evaluateMember(head, timeline);
-    raiseUnderminedActions(head, result, timeline);
+  private MemberState writeState(MemberStore.Head head, RuleChart chart) {
+    EvaluationResult result = evaluateMember(head, chart);
+    raiseUnderminedActions(head, result, chart);
     Set<String> changedRuleIds = listChangedRuleIds(head.state(), result);
     Map<String, String> confirmers =
         result.getVersionsList().stream()
@@ -86,8 +95,8 @@ final class LegacyFindingApplication extends FindingApplication {
     return writeEvaluation(head, result, confirmers, _ -> true);
   }
 
-  private EvaluationResult evaluateMember(MemberStore.Head head, Timeline timeline) {
-    return createEvaluation(head, timeline).run(listRelevantFacts(timeline));
+  private EvaluationResult evaluateMember(MemberStore.Head head, RuleChart chart) {
+    return createEvaluation(head, chart).evaluateAll();
   }
 
   /**
@@ -102,7 +111,7 @@ final class LegacyFindingApplication extends FindingApplication {
       RecommendationState before = Recommendations.findStanding(state, issued.getRuleId());
       if (before == null
           || before.getSeverity() != issued.getSeverity()
-          || !readVersion(before).getSummary().equals(issued.getSummary())) {
+          || !rows.readVersion(before).getSummary().equals(issued.getSummary())) {
         ruleIds.add(issued.getRuleId());
       }
     }

@@ -1,48 +1,47 @@
 package com.cireda.ledger.engine.actions;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.engine.catalog.Directory;
+import com.cireda.ledger.engine.chart.RuleChart;
 import com.cireda.ledger.engine.evaluation.ApplyContext;
-import com.cireda.ledger.engine.evaluation.Confirmations;
 import com.cireda.ledger.engine.evaluation.Evaluator;
+import com.cireda.ledger.engine.evaluation.MemberEvaluation;
 import com.cireda.ledger.engine.event.FlatCitation;
 import com.cireda.ledger.engine.event.FlatMemberSync;
 import com.cireda.ledger.engine.event.FlatState;
 import com.cireda.ledger.engine.event.PackageIds;
 import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.member.MemberStore;
+import com.cireda.ledger.engine.rules.RuleBundle;
+import com.cireda.ledger.engine.rules.SetBits;
 import com.cireda.ledger.engine.timeline.Findings;
-import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.DecidedAction;
 import com.cireda.ledger.model.EvaluationResult;
 import com.cireda.ledger.model.Fact;
-import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.RecommendationState;
-import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Verdict;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
- * Gives each decision the verdict that it would get if every action had a request of its own. Each
- * finding is previewed by an evaluation, which is written only before a decision whose verdict it
- * changes, and after the last action.
+ * Gives each decision the verdict that it would get if every action had a request of its own. After
+ * a finding, the rules that read it are previewed if a decision may cite their versions. The
+ * member's evaluation is written only before a decision whose verdict it changes, and after the
+ * last action.
  */
 final class StepwiseFindingApplication extends FindingApplication {
   /**
-   * Bounds the previews of one entry times the chart's records. Past it, the remaining findings
-   * count as one, which precedes the remaining decisions.
+   * Bounds the previewed findings of one entry times the chart's relevant facts. Past it, the
+   * remaining findings count as one, which precedes the remaining decisions.
    */
-  private static final int MAX_PREVIEWED_RECORD_COUNT = 1 << 21;
+  private static final int MAX_PREVIEWED_FACT_COUNT = 1 << 21;
 
   private static final int MIN_PREVIEW_COUNT = 16;
 
@@ -51,30 +50,9 @@ final class StepwiseFindingApplication extends FindingApplication {
 
   private final Directory directory;
 
-  /** The standing versions that a preview has replaced other than by a confirmation. */
-  private final Set<String> supersededRuleIds = new HashSet<>();
-
-  /** By rule id, the clinician whose findings have confirmed its standing version. */
-  private final Map<String, String> confirmers = new HashMap<>();
-
-  /**
-   * Of those rules, the ones whose decision the findings end, because they reverse a contradiction.
-   */
-  private final Set<String> reopenedRuleIds = new HashSet<>();
-
-  /** By rule id, the last previewed version that differs from the written one. */
-  private final Map<String, RecommendationVersion> previewedVersions = new HashMap<>();
-
-  /** The rules whose standing version a package may show, or continues one that it may show. */
-  private final Set<String> citableRuleIds = new HashSet<>();
-
   /** By rule id, the clinician of the last decision that this sync applied. */
   private final Map<String, String> deciders = new HashMap<>();
 
-  /** Null unless it reflects every action so far. */
-  private @Nullable EvaluationResult preview;
-
-  private MemberState previewedState = MemberState.getDefaultInstance();
   private int statusWriteCount;
 
   StepwiseFindingApplication(
@@ -89,151 +67,124 @@ final class StepwiseFindingApplication extends FindingApplication {
   }
 
   @Override
-  FlatState applyInOrder(MemberStore.Head head, Timeline timeline) {
-    Member member = head.member();
-    FlatState state = FlatState.of(head.state());
-    previewedState = head.state();
-    head.state().getRecommendationsList().stream()
-        .filter(item -> !item.hasWithdrawal())
-        .forEach(item -> citableRuleIds.add(item.getRuleId()));
+  FlatState applyInOrder(DecidedFindings findings, MemberStore.Head head, RuleChart chart) {
+    List<FlatCitation> citations = findings.citations();
     int lastDecisionIndex = citations.size() - 1;
     while (lastDecisionIndex >= 0 && citations.get(lastDecisionIndex).isFinding()) {
       lastDecisionIndex--;
     }
-    int remainingPreviewCount =
-        Math.max(
-            MIN_PREVIEW_COUNT, MAX_PREVIEWED_RECORD_COUNT / (timeline.getRecords().size() + 1));
+    var standingRuleIds = new HashSet<String>();
+    for (RecommendationState item : head.state().getRecommendationsList()) {
+      if (!item.hasWithdrawal()) {
+        standingRuleIds.add(item.getRuleId());
+      }
+    }
+    UnwrittenChanges changes = beginChanges(head, chart, standingRuleIds);
+    int remainingPreviewCount = computePreviewLimit(chart);
     var unpreviewed = new ArrayList<Fact>();
     var laterIndexes = new ArrayList<Integer>();
     for (int index = 0; index <= citations.size(); index++) {
-      List<Fact> facts = factsByIndex.get(index);
-      if (facts != null && addFacts(facts, timeline)) {
-        preview = null;
-        if (index > lastDecisionIndex && supersededRuleIds.containsAll(citableRuleIds)) {
+      List<Fact> facts = findings.factsByIndex().get(index);
+      if (facts != null) {
+        if (!changes.addFindings(createBlock(facts), computeSetBits(facts))
+            || (index > lastDecisionIndex && changes.getCitableRuleIds().isEmpty())) {
           continue;
         }
         if (remainingPreviewCount-- > 0) {
-          previewFacts(facts, new MemberStore.Head(member, state.toMessage()), timeline);
+          changes.previewFindings(facts);
         } else {
           unpreviewed.addAll(facts);
         }
       } else if (index < citations.size() && !citations.get(index).isFinding()) {
         if (unpreviewed.isEmpty()) {
-          state = applyDecision(index, member, state, timeline);
+          changes = applyDecision(findings, index, changes, chart);
         } else {
           laterIndexes.add(index);
         }
       }
     }
     if (!unpreviewed.isEmpty()) {
-      previewFacts(unpreviewed, new MemberStore.Head(member, state.toMessage()), timeline);
+      changes.previewFindings(unpreviewed);
     }
     for (int index : laterIndexes) {
-      state = applyDecision(index, member, state, timeline);
+      changes = applyDecision(findings, index, changes, chart);
     }
-    if (factsByIndex.isEmpty()) {
-      return state;
+    if (findings.factsByIndex().isEmpty()) {
+      return changes.getState();
     }
-    var last = new MemberStore.Head(member, state.toMessage());
-    raiseUnderminedDecisions();
-    raiseUnderminedActions(head, evaluateMember(last, timeline), timeline);
-    return writeState(last, timeline);
+    raiseUnderminedDecisions(findings);
+    return FlatState.of(
+        writeChanges(changes, result -> raiseUnderminedActions(head, result, chart)).state());
   }
 
-  private EvaluationResult evaluateMember(MemberStore.Head head, Timeline timeline) {
-    if (preview == null) {
-      preview =
-          createEvaluation(head, timeline)
-              .runAfterFindings(listRelevantFacts(timeline), supersededRuleIds);
-    }
-    return preview;
+  private int computePreviewLimit(RuleChart chart) {
+    int factCount =
+        context.environment().isEnabled(EngineFeature.BLIND_FINDINGS)
+            ? chart.getRelevantFactCount()
+            : chart.getTimeline().getRecords().size();
+    return Math.max(MIN_PREVIEW_COUNT, MAX_PREVIEWED_FACT_COUNT / (factCount + 1));
   }
 
-  /** Records what {@code facts}, the last ones of {@code timeline}, do to each citable version. */
-  private void previewFacts(List<Fact> facts, MemberStore.Head head, Timeline timeline) {
-    EvaluationResult result = evaluateMember(head, timeline);
-    previewedState = result.getState();
-    Map<String, RecommendationVersion> issuedVersions =
-        Maps.uniqueIndex(result.getVersionsList(), RecommendationVersion::getRuleId);
-    boolean hasRetraction = facts.stream().anyMatch(FindingApplication::isRetraction);
-    for (String ruleId : List.copyOf(Sets.difference(citableRuleIds, supersededRuleIds))) {
-      RecommendationVersion issued = issuedVersions.get(ruleId);
-      if (issued == null) {
-        boolean isWithdrawn = Recommendations.findStanding(previewedState, ruleId) == null;
-        if (isWithdrawn || previewedVersions.containsKey(ruleId)) {
-          supersedeVersion(ruleId);
-          preview = isWithdrawn ? preview : null;
-        }
-        continue;
+  /** A retraction has no code. Before engine version 6, any relevant fact affected every rule. */
+  private long computeSetBits(List<Fact> facts) {
+    RuleBundle rules = context.environment().rules();
+    boolean isExact = context.environment().isEnabled(EngineFeature.BLIND_FINDINGS);
+    long bits = 0;
+    for (Fact fact : facts) {
+      if (DecidedFindings.isRetraction(fact)) {
+        return SetBits.ALL;
       }
-      RecommendationVersion earlier = previewedVersions.put(ruleId, issued);
-      if (earlier == null) {
-        earlier =
-            readVersion(Objects.requireNonNull(Recommendations.findStanding(head.state(), ruleId)));
-      } else if (Confirmations.hasSameContent(earlier, issued)) {
-        continue;
-      }
-      String clinicianId =
-          hasRetraction
-              ? null
-              : Confirmations.findConfirmer(earlier, issued, context.environment().rules());
-      if (clinicianId != null && confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)) {
-        confirmers.put(ruleId, clinicianId);
-        if (Confirmations.reversesContradiction(
-            earlier, issued, context.environment().rules(), directory)) {
-          reopenedRuleIds.add(ruleId);
-        }
-      } else {
-        supersedeVersion(ruleId);
+      if (rules.isRelevant(fact)) {
+        bits |= isExact ? rules.computeSetBits(fact) : SetBits.ALL;
       }
     }
+    return bits;
   }
 
-  private void supersedeVersion(String ruleId) {
-    supersededRuleIds.add(ruleId);
-    confirmers.remove(ruleId);
+  private UnwrittenChanges beginChanges(
+      MemberStore.Head head, RuleChart chart, Set<String> citableRuleIds) {
+    MemberEvaluation evaluation = createEvaluation(head, chart);
+    evaluation.beginFindings(rows::readEvaluation);
+    return new UnwrittenChanges(
+        head, evaluation, citableRuleIds, rows, context.environment().rules(), directory);
   }
 
-  /** Returns the state after the decision, which may be {@code state}, modified. */
-  private FlatState applyDecision(int index, Member member, FlatState state, Timeline timeline) {
-    FlatCitation citation = citations.get(index);
+  /** Returns {@code changes}, or their successor if the decision needs them to be written. */
+  private UnwrittenChanges applyDecision(
+      DecidedFindings findings, int index, UnwrittenChanges changes, RuleChart chart) {
+    FlatCitation citation = findings.citations().get(index);
     String ruleId = citation.ruleId();
     String clinicianId = authors.assignments().getClinicianId(citation.packageTime());
-    int stateIndex = state.findIndex(ruleId);
-    boolean hasOtherStatus =
-        (stateIndex >= 0 && state.recommendations().get(stateIndex).withdrawal() == null)
-            == (Recommendations.findStanding(previewedState, ruleId) == null);
     boolean needsWrite =
-        supersededRuleIds.contains(ruleId)
-            || reopenedRuleIds.contains(ruleId)
-            || !confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)
-            || (hasOtherStatus && statusWriteCount++ < MAX_STATUS_WRITE_COUNT);
-    FlatState next =
-        needsWrite ? writeState(new MemberStore.Head(member, state.toMessage()), timeline) : state;
-    verdicts[index] = createRevalidation(next).decideVerdict(citation);
-    if (verdicts[index].getReason() == Verdict.Reason.APPLIED) {
+        changes.affectsDecision(ruleId, clinicianId)
+            || (changes.changesStatus(ruleId) && statusWriteCount++ < MAX_STATUS_WRITE_COUNT);
+    UnwrittenChanges next =
+        needsWrite
+            ? beginChanges(writeChanges(changes, _ -> {}), chart, changes.getCitableRuleIds())
+            : changes;
+    Verdict verdict = createRevalidation(next.getState()).decideVerdict(citation);
+    findings.verdicts()[index] = verdict;
+    if (verdict.getReason() == Verdict.Reason.APPLIED) {
       deciders.put(ruleId, clinicianId);
-      preview = null;
     }
     return next;
   }
 
-  private FlatState writeState(MemberStore.Head head, Timeline timeline) {
-    MemberState next =
+  /** {@code reviewer} sees the result before it is written. */
+  private MemberStore.Head writeChanges(
+      UnwrittenChanges changes, Consumer<EvaluationResult> reviewer) {
+    MemberStore.Head head = changes.toHead();
+    EvaluationResult result = changes.buildResult(head.state());
+    reviewer.accept(result);
+    MemberState state =
         writeEvaluation(
             head,
-            evaluateMember(head, timeline),
-            confirmers,
+            result,
+            changes.getConfirmers(),
             before ->
-                !reopenedRuleIds.contains(before.getRuleId())
-                    && findDecider(before).equals(confirmers.get(before.getRuleId())));
-    citableRuleIds.removeAll(supersededRuleIds);
-    supersededRuleIds.clear();
-    confirmers.clear();
-    reopenedRuleIds.clear();
-    previewedVersions.clear();
-    preview = null;
-    return FlatState.of(next);
+                !changes.isReopened(before.getRuleId())
+                    && findDecider(before).equals(changes.getConfirmers().get(before.getRuleId())));
+    return new MemberStore.Head(head.member(), state);
   }
 
   /** Returns the clinician of this device's decision on {@code standing}. */

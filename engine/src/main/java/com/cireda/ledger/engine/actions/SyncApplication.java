@@ -27,6 +27,8 @@ import com.cireda.ledger.engine.writes.ListIndex;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.ActionBatch;
 import com.cireda.ledger.model.DecidedAction;
+import com.cireda.ledger.model.Evaluation;
+import com.cireda.ledger.model.HolderFacts;
 import com.cireda.ledger.model.MemberEvent;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.Verdict;
@@ -45,7 +47,11 @@ public final class SyncApplication {
   /** For the verdicts, and the decisions and visits that the head lacks. */
   private static final int EXPECTED_GROWTH_BYTES = 96;
 
-  /** A member's next event, whose first {@code headLength} bytes are its head. */
+  /**
+   * A member's next event, whose first {@code headLength} bytes are its head.
+   *
+   * @param findings those that remain to be appended, which no rule reads
+   */
   @SuppressWarnings("ArrayRecordComponent")
   private record Outcome(
       FlatMemberSync sync,
@@ -54,10 +60,16 @@ public final class SyncApplication {
       int headLength,
       boolean issuesPackage,
       List<Verdict> verdicts,
-      long previousDecisionTime) {
+      long previousDecisionTime,
+      @Nullable HolderFacts findings) {
     static Outcome ofRenewal(FlatMemberSync sync, Heads.Head head) {
       return new Outcome(
-          sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0);
+          sync, head, head.bytes().toByteString().toByteArray(), 0, false, List.of(), 0, null);
+    }
+
+    Outcome withFindings(HolderFacts group) {
+      return new Outcome(
+          sync, previous, event, headLength, issuesPackage, verdicts, previousDecisionTime, group);
     }
 
     /** Whether the member's preceding event applied an action. */
@@ -102,17 +114,15 @@ public final class SyncApplication {
     var outcomes = new ArrayList<Outcome>(memberSyncs.size());
     for (FlatMemberSync sync : memberSyncs) {
       Heads.Head head = heads.findHead(sync.memberKey());
-      if (head == null
-          || mayBeOutdated(head)
-          || sync.hasFinding()
-          || context.isSuspended(sync.memberKey())) {
+      if (head == null || mayBeOutdated(head) || context.isSuspended(sync.memberKey())) {
         return null;
       }
       try {
-        outcomes.add(
-            isRenewable(sync, head, false)
-                ? Outcome.ofRenewal(sync, head)
-                : decideMember(sync, head, head.latest().state(), false));
+        Outcome outcome = decideFromHead(sync, head);
+        if (outcome == null) {
+          return null;
+        }
+        outcomes.add(outcome);
       } catch (RuntimeException | StackOverflowError | AssertionError _) {
         return null; // It recurs in log order, so that all replicas report the same entry.
       }
@@ -129,6 +139,37 @@ public final class SyncApplication {
       }
     }
     return recordDeviceSync(rows);
+  }
+
+  private @Nullable Outcome decideFromHead(FlatMemberSync sync, Heads.Head head) {
+    FlatState state = head.latest().state();
+    if (!sync.hasFinding()) {
+      return isRenewable(sync, head, false)
+          ? Outcome.ofRenewal(sync, head)
+          : decideMember(sync, head, state, false);
+    }
+    if (state == null || !sync.offeredPackageId().isEmpty()) {
+      return null;
+    }
+    String device = deviceId.decodeText();
+    Evaluation evaluation = state.parseEvaluation();
+    DecidedFindings findings =
+        FindingRecorder.decideWithoutChart(
+            DeviceAuthors.of(catalog, device, context.systemTime()),
+            context,
+            device,
+            sync,
+            createRevalidation(sync, head, state, false),
+            evaluation);
+    if (findings == null) {
+      return null;
+    }
+    HolderFacts group =
+        findings.encodeFacts(Keys.decodeId(sync.memberKey()), context.environment());
+    return Triggers.needsEvaluation(group, evaluation, context.systemTime())
+            || evaluator.getCharts().isAppendChecked(group, context.systemTime())
+        ? null
+        : decideMember(sync, head, state, false).withFindings(group);
   }
 
   public List<byte[]> applyWithReads() {
@@ -168,10 +209,10 @@ public final class SyncApplication {
           context.environment().isEnabled(EngineFeature.STEPWISE_FINDINGS)
               ? new StepwiseFindingApplication(store, evaluator, catalog, context, device, sync)
               : new LegacyFindingApplication(store, evaluator, catalog, context, device, sync);
-      FindingApplication.Result result = application.applyActions();
+      long previousDecisionTime = state.findLastDecisionTime();
+      FindingApplication.Result result = application.applyActions(state, mayBeOutdated(head));
       return recordOutcome(
-          createOutcome(
-              sync, head, result.state(), result.verdicts(), state.findLastDecisionTime()));
+          createOutcome(sync, head, result.state(), result.verdicts(), previousDecisionTime));
     }
     // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
     if (mayBeOutdated(head)) {
@@ -243,18 +284,22 @@ public final class SyncApplication {
       FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
     long previousDecisionTime = state == null ? 0 : state.findLastDecisionTime();
     List<Verdict> verdicts =
-        new Revalidation(
-                deviceId,
-                context,
-                state,
-                head.latest(),
-                time -> findEvent(sync.memberKey(), time, mayRead),
-                this::findClinicianId)
-            .decideAll(sync.citations());
+        createRevalidation(sync, head, state, mayRead).decideAll(sync.citations());
     if (sync.hasFinding() && context.isSuspended(sync.memberKey())) {
       verdicts.replaceAll(Revalidation::refuseApplied);
     }
     return createOutcome(sync, head, state, verdicts, previousDecisionTime);
+  }
+
+  private Revalidation createRevalidation(
+      FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
+    return new Revalidation(
+        deviceId,
+        context,
+        state,
+        head.latest(),
+        time -> findEvent(sync.memberKey(), time, mayRead),
+        this::findClinicianId);
   }
 
   private String findClinicianId(long systemTime) {
@@ -287,7 +332,8 @@ public final class SyncApplication {
         headLength,
         next.hasPackage(),
         verdicts,
-        previousDecisionTime);
+        previousDecisionTime,
+        null);
   }
 
   private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
@@ -299,6 +345,9 @@ public final class SyncApplication {
   private byte[] recordOutcome(Outcome outcome) {
     if (outcome.isRenewal()) {
       return outcome.event();
+    }
+    if (outcome.findings() != null) {
+      var _ = evaluator.getCharts().appendFindings(outcome.findings(), context);
     }
     FlatMemberSync sync = outcome.sync();
     boolean replacesPackage =

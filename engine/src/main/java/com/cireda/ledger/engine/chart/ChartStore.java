@@ -33,26 +33,29 @@ import com.google.common.collect.Multiset;
 import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's charts and record directory. One thread writes; any thread may read. */
 public final class ChartStore {
+  /** Sees every append. */
+  @FunctionalInterface
+  public interface AppendListener {
+    /** With {@code isEvaluated}, the entry itself evaluates the holder if that is needed. */
+    void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context);
+  }
+
   private final int partition;
   private final KeyValueReader reader;
   private final ChartWriter chartWriter;
   private final ChartCache cache;
 
   private final Object cacheOwner = new Object();
-  private final BiConsumer<HolderFacts, WriteContext> appendListener;
+  private final AppendListener appendListener;
 
   public ChartStore(
-      int partition,
-      KeyValueReader reader,
-      ChartCache cache,
-      BiConsumer<HolderFacts, WriteContext> appendListener) {
+      int partition, KeyValueReader reader, ChartCache cache, AppendListener appendListener) {
     this.partition = partition;
     this.reader = reader;
     this.cache = cache;
@@ -97,6 +100,50 @@ public final class ChartStore {
     List<Fact> refused =
         appendFacts(group.toBuilder().setSetBits(SetBits.ALL).build(), true, context);
     return ChartLimits.replaceRefused(block, refused).setSystemTime(context.systemTime()).build();
+  }
+
+  /** Whether {@link #appendFindings} reads the chart's tail, to enforce its limits. */
+  public boolean isAppendChecked(HolderFacts group, long systemTime) {
+    return chartWriter.isAppendChecked(group.getHolder(), systemTime, group.getBlock().size());
+  }
+
+  /**
+   * Appends the facts of one sync, and returns those that the chart refused. The caller must
+   * evaluate the member if they can change it. Unless {@link #isAppendChecked}, any thread may call
+   * it.
+   */
+  public List<Fact> appendFindings(HolderFacts group, WriteContext context) {
+    if (group.getBlock().isEmpty()) {
+      return List.of();
+    }
+    byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
+    List<Fact> refused = List.of();
+    if (isAppendChecked(group, context.systemTime())) {
+      refused =
+          chartWriter.appendMoved(
+              group.getHolder(), context.systemTime(), suffix, context.writer());
+    } else {
+      context.writer().append(Table.CHARTS, Keys.encode(group.getHolder()), suffix);
+    }
+    appendListener.recordFacts(
+        refused.isEmpty() ? group : group.toBuilder().setSetBits(SetBits.ALL).build(),
+        true,
+        context);
+    return refused;
+  }
+
+  /**
+   * Passes the member's committed chart to {@code evaluator}, which may add findings to it but must
+   * not keep it. {@code evaluation} is the member's last, and must not need all records.
+   */
+  public <T> T readRuleChart(
+      String memberId,
+      Evaluation evaluation,
+      Environment environment,
+      Function<RuleChart, T> evaluator) {
+    ChartHandle handle = ChartHandle.open(reader, memberId);
+    return ChartMemory.EVALUATIONS.runTask(
+        handle.estimateHeapBytes(), () -> evaluator.apply(updateChart(null, handle, environment)));
   }
 
   /**
@@ -244,8 +291,8 @@ public final class ChartStore {
             Keys.encode(group.getHolder()),
             RoutedFacts.encodeChartSuffix(group, context.systemTime()));
     if (notifiesListener) {
-      appendListener.accept(
-          group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), context);
+      appendListener.recordFacts(
+          group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), false, context);
     }
   }
 
@@ -274,10 +321,11 @@ public final class ChartStore {
     }
 
     // Every rule reads the marker that replaces refused facts, and any may have read archived ones.
-    appendListener.accept(
+    appendListener.recordFacts(
         appended.equals(ChartWriter.Appended.WHOLE)
             ? group
             : group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
+        false,
         context);
     return appended.refused();
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * facts indexed for it. Later blocks update it at a cost that follows their own size. For one
  * thread at a time.
  */
-final class RelevantChart {
+final class RelevantChart implements RuleChart {
   private static final int HEAP_BYTES_PER_FACT = 600;
 
   private final RuleBundle rules;
@@ -83,17 +83,24 @@ final class RelevantChart {
     return true;
   }
 
+  /** {@code block} must have no revision of a record that was skipped. */
+  @Override
+  public void addFindings(ChartBlock block) {
+    timeline.addBlock(block, this::isKept).forEach(this::indexRecord);
+  }
+
   /** Records that the stored chart has records which this one has not seen, even to skip them. */
   void markNarrowed() {
     isNarrowed = true;
   }
 
-  Timeline getTimeline() {
+  @Override
+  public Timeline getTimeline() {
     return timeline;
   }
 
-  /** Returns the effective, relevant facts. */
-  List<Fact> getFacts() {
+  @Override
+  public List<Fact> getFacts() {
     return facts == null ? List.of() : facts;
   }
 

@@ -9,12 +9,14 @@ import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.timeline.ChartChanges;
 import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.ChartRecords;
+import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.StoredChart;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Cause;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.HolderFacts;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -75,8 +77,8 @@ public final class Triggers {
     return causes;
   }
 
-  /** What an evaluation needs: why it is due, and the chart with its effective, relevant facts. */
-  public record Input(Set<Cause> causes, Timeline timeline, List<Fact> relevantFacts) {}
+  /** What an evaluation needs: why it is due, and the chart. */
+  public record Input(Set<Cause> causes, RuleChart chart) {}
 
   /**
    * Narrows a streamed chart to the records that an evaluation reads. Engine version 1 evaluated
@@ -170,7 +172,7 @@ public final class Triggers {
             && hasUnreadChange(evaluation, environment, chart.getTimeline()))) {
       causes.add(Cause.FACTS);
     }
-    return causes.isEmpty() ? null : new Input(causes, chart.getTimeline(), chart.getFacts());
+    return causes.isEmpty() ? null : new Input(causes, chart);
   }
 
   /**
@@ -244,6 +246,26 @@ public final class Triggers {
     return evaluation.getReadSetBits() == 0
         || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt()
         || (environment.rules().computeSetBits(fact) & evaluation.getReadSetBits()) != 0
-        || RecordFilters.mayContain(evaluation.getCitedRecordBits(), fact.getRecordId());
+        || (RecordFilters.mayContain(evaluation.getCitedRecordBits(), fact.getRecordId())
+            && !isNewFinding(fact, environment));
+  }
+
+  /** A finding's record id names its action, so it is no variant of a cited record. */
+  private static boolean isNewFinding(Fact fact, Environment environment) {
+    return environment.isEnabled(EngineFeature.BLIND_FINDINGS)
+        && fact.getSourceId().equals(Findings.SOURCE_ID);
+  }
+
+  /**
+   * Whether {@code findings}, which are all new records, need an evaluation in the entry of {@code
+   * systemTime}. {@code evaluation} must be current without them.
+   */
+  public static boolean needsEvaluation(
+      HolderFacts findings, Evaluation evaluation, long systemTime) {
+    // An evaluation of the same entry must count them, since they do not follow it.
+    return findings.getRelevant()
+        && (evaluation.getReadSetBits() == 0
+            || (findings.getSetBits() & evaluation.getReadSetBits()) != 0
+            || evaluation.getSystemTime() == systemTime);
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.evaluation;
 
+import com.cireda.ledger.engine.chart.TimelineChart;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.member.MemberStore;
@@ -30,8 +31,8 @@ public final class DryRun {
             versionReader,
             () -> false,
             new MemberStore.Head(member, state),
-            timeline,
+            new TimelineChart(timeline, environment.rules()),
             Set.of())
-        .run(timeline.listEffective(environment.rules()::isRelevant));
+        .evaluateAll();
   }
 }

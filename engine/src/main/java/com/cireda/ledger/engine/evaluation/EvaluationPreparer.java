@@ -91,12 +91,13 @@ public final class EvaluationPreparer {
             input -> {
               var evaluation =
                   new MemberEvaluation(
-                      environment, freshness, store, head, input.timeline(), input.causes());
+                      environment, freshness, store, head, input.chart(), input.causes());
               prepared
-                  .setResult(evaluation.run(input.relevantFacts()))
+                  .setResult(evaluation.evaluateChanges(() -> store.readEvaluation(memberId)))
                   .setValidUntil(Math.min(validUntil, evaluation.getValidUntil()));
               var raised = new ReviewCollector(reader, environment);
-              raised.addAfterRetractions(head, prepared.getResult().getState(), input.timeline());
+              raised.addAfterRetractions(
+                  head, prepared.getResult().getState(), input.chart().getTimeline());
               return raised;
             });
     return (reviews != null && !reviews.isEmpty())

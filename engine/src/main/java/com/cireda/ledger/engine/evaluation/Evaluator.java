@@ -2,6 +2,8 @@ package com.cireda.ledger.engine.evaluation;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.chart.ChartStore;
+import com.cireda.ledger.engine.chart.RuleChart;
+import com.cireda.ledger.engine.chart.TimelineChart;
 import com.cireda.ledger.engine.chart.Triggers;
 import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.freshness.Freshness;
@@ -18,7 +20,6 @@ import com.cireda.ledger.engine.writes.ListIndex;
 import com.cireda.ledger.model.Cause;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.EvaluationResult;
-import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.RecommendationState;
@@ -31,7 +32,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class Evaluator {
   private final ChartStore charts;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
-  private Consumer<RecommendationVersion> versionListener = _ -> {};
+  private @Nullable EvaluationRows listener;
 
   public Evaluator(
       MemberStore store, ChartStore charts, PendingMembers pending, DueMemberScanner scanner) {
@@ -53,10 +53,12 @@ public final class Evaluator {
     this.scanner = scanner;
   }
 
-  /** Returns an evaluator that also passes each version that it writes to {@code listener}. */
-  public Evaluator withVersionListener(Consumer<RecommendationVersion> listener) {
+  /**
+   * Returns an evaluator of one member that also passes the rows that it writes to {@code rows}.
+   */
+  public Evaluator withListener(EvaluationRows rows) {
     var copy = new Evaluator(store, charts, pending, scanner);
-    copy.versionListener = listener;
+    copy.listener = rows;
     return copy;
   }
 
@@ -65,9 +67,10 @@ public final class Evaluator {
   }
 
   /** Writes an evaluation of all of the member's facts, and returns the new state. */
-  public MemberState writeEvaluation(Member member, EvaluationResult result, ApplyContext context) {
-    pending.remove(member.getMemberId(), context.writer());
-    return writeResult(member.getMemberId(), result, context.getFreshness(member), context);
+  public MemberState writeEvaluation(
+      String memberId, EvaluationResult result, Freshness freshness, ApplyContext context) {
+    pending.remove(memberId, context.writer());
+    return writeResult(memberId, result, freshness, context);
   }
 
   /** Applies the memo of {@code recomputation} if it is current, and otherwise evaluates. */
@@ -201,12 +204,7 @@ public final class Evaluator {
             freshness,
             input ->
                 evaluateMember(
-                    head,
-                    input.timeline(),
-                    input.relevantFacts(),
-                    input.causes(),
-                    UnaryOperator.identity(),
-                    context)),
+                    head, input.chart(), input.causes(), UnaryOperator.identity(), context)),
         head);
   }
 
@@ -231,7 +229,6 @@ public final class Evaluator {
       Cause cause,
       ApplyContext context) {
     pending.remove(head.member().getMemberId(), context.writer());
-    List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
     // The store does not show this entry's writes yet.
     boolean inheritsUnreadEvidence =
         context.environment().isEnabled(EngineFeature.UNREAD_EVIDENCE)
@@ -241,8 +238,7 @@ public final class Evaluator {
                         action.getSupportingList(), timeline, context.environment()));
     return evaluateMember(
         head,
-        timeline,
-        facts,
+        new TimelineChart(timeline, context.environment().rules()),
         EnumSet.of(cause),
         result -> {
           EvaluationResult.Builder amended = result.toBuilder();
@@ -274,26 +270,25 @@ public final class Evaluator {
   }
 
   private void reviewRetractions(MemberStore.Head head, Timeline timeline, ApplyContext context) {
-    List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
     Freshness freshness = context.getFreshness(head.member());
+    var chart = new TimelineChart(timeline, context.environment().rules());
     EvaluationResult result =
-        new MemberEvaluation(context.environment(), freshness, store, head, timeline, Set.of())
-            .run(facts);
+        new MemberEvaluation(context.environment(), freshness, store, head, chart, Set.of())
+            .evaluateAll();
     context.reviews().addAfterRetractions(head, result.getState(), timeline);
   }
 
   private MemberStore.Head evaluateMember(
       MemberStore.Head head,
-      Timeline timeline,
-      List<Fact> facts,
+      RuleChart chart,
       Set<Cause> causes,
       UnaryOperator<EvaluationResult> addInheritance,
       ApplyContext context) {
     Freshness freshness = context.getFreshness(head.member());
     EvaluationResult result =
-        new MemberEvaluation(context.environment(), freshness, store, head, timeline, causes)
-            .run(facts);
-    context.reviews().addAfterRetractions(head, result.getState(), timeline);
+        new MemberEvaluation(context.environment(), freshness, store, head, chart, causes)
+            .evaluateChanges(() -> store.readEvaluation(head.member().getMemberId()));
+    context.reviews().addAfterRetractions(head, result.getState(), chart.getTimeline());
     MemberState state =
         writeResult(head.member().getMemberId(), addInheritance.apply(result), freshness, context);
     return new MemberStore.Head(head.member(), state);
@@ -304,7 +299,6 @@ public final class Evaluator {
       String memberId, EvaluationResult result, Freshness freshness, ApplyContext context) {
     for (RecommendationVersion version : result.getVersionsList()) {
       writeVersion(version, freshness, context);
-      versionListener.accept(version);
     }
     var state = result.getState().toBuilder();
     for (int i = 0; i < state.getRecommendationsCount(); i++) {
@@ -323,6 +317,9 @@ public final class Evaluator {
             ? state.getEvaluation()
             : state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
+    if (listener != null) {
+      listener.recordWrites(result.getVersionsList(), evaluation);
+    }
     if (state.getRecommendationsCount() > 0
         && context.writer() instanceof FeedIndexer feed
         && !(EngineFeature.CONTINUED_WAITS.isEnabledIn(feed.engineVersion())
@@ -340,7 +337,11 @@ public final class Evaluator {
       state.setUnderminedAt(context.systemTime());
     }
     return state
-        .setEvaluation(evaluation.toBuilder().clearRelevantRecordBits().clearWideRecordBits())
+        .setEvaluation(
+            evaluation.toBuilder()
+                .clearRelevantRecordBits()
+                .clearWideRecordBits()
+                .clearRuleDependencies())
         .build();
   }
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.engine.evaluation;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.chart.RecordFilters;
+import com.cireda.ledger.engine.chart.RuleChart;
 import com.cireda.ledger.engine.chart.Triggers;
 import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.freshness.Environment;
@@ -9,19 +10,16 @@ import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.member.MemberStore;
 import com.cireda.ledger.engine.reviews.StandingEvidence;
 import com.cireda.ledger.engine.reviews.UnreadEvidence;
-import com.cireda.ledger.engine.rules.Assessment;
 import com.cireda.ledger.engine.rules.Rule;
-import com.cireda.ledger.engine.rules.RuleBundle;
-import com.cireda.ledger.engine.rules.RuleInput;
-import com.cireda.ledger.engine.rules.RuleOutcome;
 import com.cireda.ledger.engine.rules.SetBits;
-import com.cireda.ledger.engine.rules.StandingFindings;
 import com.cireda.ledger.engine.rules.UnknownRecordTable;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireReader;
+import com.cireda.ledger.engine.storage.WireWriter;
 import com.cireda.ledger.engine.timeline.ChartLimits;
-import com.cireda.ledger.engine.timeline.RecordHistory;
-import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Cause;
+import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Continuation;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.EvaluationResult;
@@ -33,60 +31,75 @@ import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.model.Source;
-import com.cireda.ledger.model.UnknownRecords;
 import com.cireda.ledger.model.Withdrawal;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One evaluation of one member: turns rule outcomes into versions and withdrawals. It writes
- * nothing.
+ * One evaluation of one member: turns its rules' outcomes into versions and withdrawals. A rule
+ * keeps its last outcome unless its {@link RuleDependencies} show a change. It writes nothing.
  */
 public final class MemberEvaluation {
-  private static final int MAX_EVIDENCE_BYTES = 128 << 10;
+  /** The causes whose effect on a rule follows from its dependencies. */
+  private static final Set<Cause> TRACKED_CAUSES = Set.of(Cause.FACTS, Cause.TIME);
+
+  private static final int EXPECTED_BYTES_PER_RULE = 24;
 
   private final Function<RecommendationState, RecommendationVersion> versionReader;
   private final BooleanSupplier unreadEvidenceFinder;
   private final Environment environment;
   private final Freshness freshness;
+  private final MemberStore.Head head;
   private final Member member;
-  private final MemberState previous;
-  private final Timeline timeline;
+  private final RuleChart chart;
   private final Set<Cause> causes;
+  private final List<Rule> rules;
   private final Set<Identifier> truncatedIdentifiers = new HashSet<>();
-  private final MemberState.Builder next;
-  private final EvaluationResult.Builder result = EvaluationResult.newBuilder();
 
   /** The standing versions that are not repeated, even if their content is unchanged. */
   private final Set<String> supersededRuleIds = new HashSet<>();
 
-  /** Whether a standing version may cite facts that are newer than the last evaluation. */
-  private boolean comparesAllVersions;
+  /** By rule index, those of the last outcome, or null if there is none that can be kept. */
+  private final @Nullable RuleDependencies[] dependencies;
+
+  /** The rules that may read a fact which the member's last evaluation did not see. */
+  private final BitSet affectedRules = new BitSet();
+
+  /** By rule index, its evaluation on the current facts, if any. */
+  private final @Nullable RuleEvaluation[] evaluations;
+
+  private RuleEvaluation.@Nullable Input input;
+
+  /** A standing version cites no fact that arrived after this system time. */
+  private long lastCitableTime;
+
+  /** A rule that reads none of these repeats its standing version. */
+  private long changedSetBits = SetBits.ALL;
 
   private long validUntil = Long.MAX_VALUE;
-  private long readSetBits;
-  private long citedRecordBits;
 
   MemberEvaluation(
       Environment environment,
       Freshness freshness,
       MemberStore store,
       MemberStore.Head head,
-      Timeline timeline,
+      RuleChart chart,
       Set<Cause> causes) {
     this(
         environment,
         freshness,
         state -> store.getVersion(head.member().getMemberId(), state),
-        () -> UnreadEvidence.isCited(store.getReader(), head, timeline, environment),
+        () -> UnreadEvidence.isCited(store.getReader(), head, chart.getTimeline(), environment),
         head,
-        timeline,
+        chart,
         causes);
   }
 
@@ -96,111 +109,245 @@ public final class MemberEvaluation {
       Function<RecommendationState, RecommendationVersion> versionReader,
       BooleanSupplier unreadEvidenceFinder,
       MemberStore.Head head,
-      Timeline timeline,
+      RuleChart chart,
       Set<Cause> causes) {
     this.versionReader = versionReader;
     this.unreadEvidenceFinder = unreadEvidenceFinder;
-    this.timeline = timeline;
+    this.chart = chart;
     this.causes = causes;
     this.environment = environment;
     this.freshness = freshness;
+    this.head = head;
     member = head.member();
+    rules = environment.rules().getRules();
+    dependencies = new RuleDependencies[rules.size()];
+    evaluations = new RuleEvaluation[rules.size()];
+    lastCitableTime = head.state().getEvaluation().getSystemTime();
     for (Identifier identifier : member.getIdentifiersList()) {
       if (environment.isEnabled(EngineFeature.TRUNCATED_CHARTS)
           && ChartLimits.isTruncated(
-              timeline, identifier.getSourceId(), identifier.getPatientId())) {
+              chart.getTimeline(), identifier.getSourceId(), identifier.getPatientId())) {
         truncatedIdentifiers.add(identifier);
       }
     }
-    previous = head.state();
-    next = previous.toBuilder().setIdentityVersion(member.getIdentityVersion());
   }
 
-  /** As {@link #run}, within an entry that may have evaluated some of its findings already. */
-  public EvaluationResult runAfterFindings(List<Fact> loadedFacts, Set<String> supersededIds) {
-    supersededRuleIds.addAll(supersededIds);
-    comparesAllVersions = true;
-    return run(loadedFacts);
+  /** Evaluates every rule. */
+  public EvaluationResult evaluateAll() {
+    return evaluateChanges(Evaluation::getDefaultInstance);
   }
 
-  public EvaluationResult run(List<Fact> loadedFacts) {
+  /**
+   * Evaluates the rules that new facts or the time affect. {@code storedReader} returns the
+   * member's row of {@code Table.EVALUATIONS}.
+   */
+  EvaluationResult evaluateChanges(Supplier<Evaluation> storedReader) {
     if (environment.isEnabled(EngineFeature.STEPWISE_FINDINGS) && causes.contains(Cause.RULES)) {
-      previous.getRecommendationsList().stream()
+      head.state().getRecommendationsList().stream()
           .filter(this::hasOutgrownDecision)
           .forEach(state -> supersededRuleIds.add(state.getRuleId()));
     }
-    List<Fact> unloadedFacts = listUnloadedEvidence();
-    List<Fact> relevantFacts = StandingEvidence.putRecords(loadedFacts, unloadedFacts);
-    RuleBundle bundle = environment.rules();
-    Assessment assessment =
-        evaluateRules(
-            UnlinkedMarkers.addMarkers(relevantFacts, member, environment),
-            freshness.getBehindKinds());
+    long newSetBits = computeNewSetBits();
+    if (newSetBits != SetBits.ALL) {
+      changedSetBits = causes.contains(Cause.TIME) ? SetBits.ALL : newSetBits;
+      loadDependencies(storedReader);
+      var _ = markAffectedRules(newSetBits);
+    }
+    return buildResult(head.state());
+  }
+
+  /**
+   * Prepares for {@link #addFindings}. The member must be up to date, although the current entry
+   * may have evaluated it. {@code storedReader} is that of {@link #evaluateChanges}.
+   */
+  public void beginFindings(Supplier<Evaluation> storedReader) {
+    lastCitableTime = Long.MAX_VALUE;
+    loadDependencies(storedReader);
+  }
+
+  /** Extends the chart, and returns whether a rule may read {@code setBits}, those of the block. */
+  public boolean addFindings(ChartBlock block, long setBits) {
+    chart.addFindings(block);
+    input = null;
+    return markAffectedRules(setBits);
+  }
+
+  /** Evaluates one rule on the findings so far. Returns null if none of them affects it. */
+  public @Nullable RuleEvaluation previewRule(String ruleId) {
+    int index = findRuleIndex(ruleId);
+    return index >= 0 && affectedRules.get(index) ? evaluateRule(index) : null;
+  }
+
+  /** Gives an affected rule a new version, even if later findings restore the standing one. */
+  public void supersedeVersion(String ruleId) {
+    supersededRuleIds.add(ruleId);
+    int index = findRuleIndex(ruleId);
+    RuleEvaluation evaluation = evaluations[index];
+    if (evaluation != null && evaluation.stands() && evaluation.getNewVersion() == null) {
+      evaluations[index] = null;
+    }
+  }
+
+  /** {@code previous} is the member's state, with any decisions since this object's creation. */
+  public EvaluationResult buildResult(MemberState previous) {
+    var result = EvaluationResult.newBuilder();
+    MemberState.Builder next = previous.toBuilder().setIdentityVersion(member.getIdentityVersion());
     var evaluation =
         Evaluation.newBuilder()
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setBehindKinds(freshness.behindKindBits())
-            .setRelevantFactCount(loadedFacts.size());
-    long changedSetBits = computeChangedSetBits(relevantFacts);
+            .setRelevantFactCount(chart.getRelevantFactCount());
     var retainedRuleIds = new HashSet<String>();
-    List<Rule> rules = member.getMergedInto().isEmpty() ? bundle.getRules() : List.of();
-    for (int i = 0; i < rules.size(); i++) {
-      Rule rule = rules.get(i);
-      RuleOutcome outcome = assessment.outcomes().get(i);
-      List<UnknownRecords.Item> records = UnlinkedMarkers.removeMarkers(outcome.unknownRecords());
-      if (!records.isEmpty()) {
-        UnknownRecordTable.addRecords(evaluation.getUnknownBuilder(), rule.id(), records);
+    for (int index = 0; index < rules.size(); index++) {
+      String ruleId = rules.get(index).id();
+      if (dependencies[index] != null && !affectedRules.get(index)) {
+        UnknownRecordTable.copyRule(previous.getEvaluation(), ruleId, evaluation);
+        retainedRuleIds.add(ruleId);
+        continue;
       }
-      switch (outcome) {
-        case RuleOutcome.Fires fires -> {
-          if (fires.indeterminate() || records.size() < outcome.unknownRecords().size()) {
-            evaluation.addIndeterminateRuleIds(rule.id());
-          }
-          // A rule whose input is unchanged repeats its version, which need not be read.
-          if ((assessment.readSetBitsByRule().get(i) & changedSetBits) != 0) {
-            issueIfChanged(rule, fires);
-          }
-          retainedRuleIds.add(rule.id());
-        }
-        case RuleOutcome.Unknown(boolean indeterminate, _) -> {
-          if (indeterminate) {
-            evaluation.addIndeterminateRuleIds(rule.id());
-          }
-          if (previous.getIdentityVersion() == member.getIdentityVersion()
-              && (!environment.isEnabled(EngineFeature.REVISED_STANDING_EVIDENCE)
-                  ? isStillFounded(i, relevantFacts)
-                  : reviseStanding(i, relevantFacts))) {
-            retainedRuleIds.add(rule.id());
-          }
-        }
-        case RuleOutcome.Clear _ -> {}
+      RuleEvaluation rule = evaluateRule(index);
+      rule.addUnknowns(evaluation);
+      if (rule.stands()) {
+        retainedRuleIds.add(ruleId);
+      }
+      if (rule.getNewVersion() != null) {
+        result.addVersions(issueVersion(rule.getNewVersion(), previous, next));
       }
     }
-    withdrawAllExcept(retainedRuleIds);
-    long dueAt =
-        !environment.isEnabled(EngineFeature.REVISED_STANDING_EVIDENCE)
-            ? assessment.nextChangeAt()
-            : validUntil;
+    withdrawAllExcept(retainedRuleIds, next);
+    setDependencies(evaluation);
+    setRecordFields(evaluation);
+    return result.setState(next.setEvaluation(evaluation)).build();
+  }
+
+  /** Returns the system time before which the same inputs give the last result. */
+  long getValidUntil() {
+    return validUntil;
+  }
+
+  private int findRuleIndex(String ruleId) {
+    int index = rules.size() - 1;
+    while (index >= 0 && !rules.get(index).id().equals(ruleId)) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the bits of the new records if no other fact has changed, and otherwise all bits. */
+  private long computeNewSetBits() {
+    Evaluation last = head.state().getEvaluation();
+    return causes.isEmpty()
+            || !TRACKED_CAUSES.containsAll(causes)
+            || last.getReadSetBits() == 0
+            || !truncatedIdentifiers.isEmpty()
+            || last.getBehindKinds() != freshness.behindKindBits()
+            || freshness.isBehind(Source.Kind.PHARMACY)
+        ? SetBits.ALL
+        : chart.computeNewSetBits(last, environment.rules());
+  }
+
+  private void loadDependencies(Supplier<Evaluation> storedReader) {
+    Evaluation last = head.state().getEvaluation();
+    if (!environment.isEnabled(EngineFeature.RULE_DEPENDENCIES)
+        || Triggers.needsAllRecords(last, environment)
+        || !truncatedIdentifiers.isEmpty()
+        || last.getBehindKinds() != freshness.behindKindBits()) {
+      return;
+    }
+    var stored =
+        new WireReader(ByteSpan.of(storedReader.get().getRuleDependencies().toByteArray()));
+    for (int index = 0; index < rules.size() && !stored.isAtEnd(); index++) {
+      RuleDependencies item = RuleDependencies.readFrom(stored);
+      dependencies[index] = item.dueAt() > freshness.systemTime() ? item : null;
+    }
+  }
+
+  private boolean markAffectedRules(long setBits) {
+    boolean isAnyAffected = false;
+    for (int index = 0; setBits != 0 && index < rules.size(); index++) {
+      RuleDependencies last = dependencies[index];
+      if (last == null || (last.readSetBits() & setBits) != 0) {
+        affectedRules.set(index);
+        evaluations[index] = null;
+        isAnyAffected = true;
+      }
+    }
+    return isAnyAffected;
+  }
+
+  private RuleEvaluation evaluateRule(int index) {
+    RuleEvaluation evaluation = evaluations[index];
+    if (evaluation == null) {
+      boolean isSuperseded = supersededRuleIds.contains(rules.get(index).id());
+      evaluation = RuleEvaluation.evaluateRule(getInput(), index, isSuperseded);
+      evaluations[index] = evaluation;
+      dependencies[index] = evaluation.getDependencies();
+      affectedRules.set(index);
+    }
+    return evaluation;
+  }
+
+  private RuleEvaluation.Input getInput() {
+    if (input == null) {
+      input =
+          new RuleEvaluation.Input(
+              environment,
+              freshness,
+              head,
+              versionReader,
+              chart.getTimeline(),
+              StandingEvidence.putRecords(chart.getFacts(), listUnloadedEvidence()),
+              lastCitableTime,
+              changedSetBits);
+    }
+    return input;
+  }
+
+  private void setDependencies(Evaluation.Builder evaluation) {
+    RuleDependencies union = RuleDependencies.NONE;
+    var encoded = new WireWriter(EXPECTED_BYTES_PER_RULE * rules.size());
+    for (RuleDependencies item : dependencies) {
+      union = union.unionWith(Objects.requireNonNull(item));
+      item.writeTo(encoded);
+    }
+    validUntil = Math.min(validUntil, union.dueAt());
+    boolean isPerRule = environment.isEnabled(EngineFeature.RULE_DEPENDENCIES);
+    long dueAt = isPerRule ? union.dueAt() : validUntil;
     if (dueAt != Long.MAX_VALUE) {
       evaluation.setDueAt(dueAt);
     }
     if (environment.isEnabled(EngineFeature.READ_SETS)) {
-      evaluation.setReadSetBits(readSetBits).setCitedRecordBits(citedRecordBits);
-      RecordFilters.setRelevantRecords(evaluation, relevantFacts);
+      evaluation
+          .setReadSetBits(
+              rules.isEmpty() ? getInput().evaluateBundle().readSetBits() : union.readSetBits())
+          .setCitedRecordBits(union.citedRecordBits());
     }
+    if (isPerRule) {
+      evaluation.setRuleDependencies(encoded.toSpan().toByteString());
+    }
+  }
+
+  private void setRecordFields(Evaluation.Builder evaluation) {
+    List<Fact> unloadedFacts = listUnloadedEvidence();
     if (!unloadedFacts.isEmpty()) {
+      RecordFilters.setRelevantRecords(
+          evaluation, StandingEvidence.putRecords(chart.getFacts(), unloadedFacts));
       evaluation.setHasUnreadEvidence(true);
-    } else if (environment.isEnabled(EngineFeature.UNREAD_EVIDENCE) && mayHaveUnreadEvidence()) {
+      return;
+    }
+    if (environment.isEnabled(EngineFeature.READ_SETS)) {
+      chart.setRecordFilters(evaluation);
+    }
+    if (environment.isEnabled(EngineFeature.UNREAD_EVIDENCE) && mayHaveUnreadEvidence()) {
       evaluation.setHasUnreadEvidence(unreadEvidenceFinder.getAsBoolean());
     }
-    return result.setState(next.setEvaluation(evaluation)).build();
   }
 
   /** Engine version 4 kept a decision across any finding that left the summary unchanged. */
   private boolean hasOutgrownDecision(RecommendationState state) {
     int decidedVersion = state.getDecision().getVersion();
     Continuation continuation =
-        Recommendations.findContinuation(previous, state.getRuleId(), state.getVersion());
+        Recommendations.findContinuation(head.state(), state.getRuleId(), state.getVersion());
     // Only later engine versions name the clinician.
     return (continuation == null || continuation.getClinicianId().isEmpty())
         && !state.hasWithdrawal()
@@ -217,7 +364,7 @@ public final class MemberEvaluation {
     if (truncatedIdentifiers.isEmpty()) {
       return List.of();
     }
-    return previous.getRecommendationsList().stream()
+    return head.state().getRecommendationsList().stream()
         .filter(state -> !state.hasWithdrawal())
         .map(versionReader)
         .flatMap(version ->
@@ -226,15 +373,16 @@ public final class MemberEvaluation {
         .filter(fact ->
             Timeline.isFrom(fact, truncatedIdentifiers)
                 && environment.rules().isRelevant(fact)
-                && StandingEvidence.isUnloaded(fact, timeline))
+                && StandingEvidence.isUnloaded(fact, chart.getTimeline()))
         .distinct()
         .toList();
   }
 
   /** A record leaves the value sets by an activation, or by a correction of its code. */
   private boolean mayHaveUnreadEvidence() {
-    Evaluation last = previous.getEvaluation();
-    return (previous.hasEvaluation() && Triggers.needsAllRecords(last, environment))
+    Evaluation last = head.state().getEvaluation();
+    Timeline timeline = chart.getTimeline();
+    return (head.state().hasEvaluation() && Triggers.needsAllRecords(last, environment))
         || (timeline.mayHaveReplacedSince(last.getSystemTime())
             && timeline.getRecords().values().stream()
                 .anyMatch(history ->
@@ -244,256 +392,15 @@ public final class MemberEvaluation {
                             .allMatch(environment.rules()::isRelevant)));
   }
 
-  /** Returns the system time before which the same inputs give the result of {@link #run}. */
-  long getValidUntil() {
-    return validUntil;
-  }
-
-  /** Returns the bits of the new records if nothing else has changed, and otherwise all bits. */
-  private long computeChangedSetBits(List<Fact> relevantFacts) {
-    Evaluation last = previous.getEvaluation();
-    if (comparesAllVersions
-        || !causes.equals(Set.of(Cause.FACTS))
-        || last.getReadSetBits() == 0
-        || !truncatedIdentifiers.isEmpty()
-        || last.getBehindKinds() != freshness.behindKindBits()
-        || freshness.isBehind(Source.Kind.PHARMACY)
-        || timeline.mayHaveReplacedSince(last.getSystemTime())) {
-      return SetBits.ALL;
-    }
-    long bits = 0;
-    int earlierCount = relevantFacts.size();
-    while (earlierCount > 0
-        && relevantFacts.get(earlierCount - 1).getSystemTime() > last.getSystemTime()) {
-      bits |= environment.rules().computeSetBits(relevantFacts.get(--earlierCount));
-    }
-    return earlierCount == last.getRelevantFactCount() ? bits : SetBits.ALL;
-  }
-
-  private @Nullable RecommendationVersion findStandingVersion(String ruleId) {
-    RecommendationState state = Recommendations.findStanding(previous, ruleId);
-    return state == null ? null : versionReader.apply(state);
-  }
-
-  /** Returns the version whose wait a new one with {@code severity} continues, or the default. */
-  private RecommendationVersion findWaitingVersion(String ruleId, Severity severity) {
-    RecommendationState replaced = Recommendations.findStanding(previous, ruleId);
-    if (environment.isEnabled(EngineFeature.CONTINUED_WAITS)
-        && severity == Severity.CRITICAL
-        && replaced != null) {
-      if (Recommendations.isOpenCritical(replaced, freshness.systemTime())) {
-        return versionReader.apply(replaced);
-      }
-      if (replaced.getDecision().getDeferUntil() > freshness.systemTime()) {
-        validUntil = Math.min(validUntil, replaced.getDecision().getDeferUntil());
-      }
-    }
-    return RecommendationVersion.getDefaultInstance();
-  }
-
-  private List<Fact> listStandingSupport(String ruleId) {
-    RecommendationVersion version = findStandingVersion(ruleId);
-    return version == null ? List.of() : version.getSupportingList();
-  }
-
-  /** Lists the cited facts among which a fill does not run out while a pharmacy is behind. */
-  private List<Fact> listRetainedEvidence(String ruleId) {
-    RecommendationVersion version = findStandingVersion(ruleId);
-    if (version == null) {
-      return List.of();
-    }
-    if (!environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE)) {
-      return version.getSupportingList();
-    }
-    return StandingEvidence.listRetainable(StandingEvidence.resolveVariants(version, timeline));
-  }
-
-  /**
-   * Returns whether a standing recommendation stays although its rule's outcome is unknown, and
-   * brings its evidence up to date. It ends only if a supporting fact or the rule was replaced, and
-   * the facts in hand no longer fire the rule.
-   */
-  private boolean reviseStanding(int ruleIndex, List<Fact> relevantFacts) {
-    Rule rule = environment.rules().getRules().get(ruleIndex);
-    RecommendationVersion standing = findStandingVersion(rule.id());
-    if (standing == null) {
-      return false;
-    }
-    boolean isLegacy = !environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE);
-    RuleOutcome.Fires stored = StandingEvidence.toFinding(standing);
-    RuleOutcome.Fires finding =
-        isLegacy ? stored : StandingEvidence.resolveVariants(standing, timeline);
-    RuleInput input = createStandingInput(finding, relevantFacts);
-    Assessment inHand = environment.rules().evaluateFactsInHand(ruleIndex, input, finding);
-    recordDependencies(inHand);
-    if (!(inHand.outcomes().getFirst() instanceof RuleOutcome.Fires)) {
-      boolean isSameRule = isLegacy || standing.getRuleVersion() == rule.version();
-      RuleOutcome.Fires confirmed =
-          isSameRule ? finding : confirmFinding(ruleIndex, finding, standing.getSystemTime());
-      inHand =
-          environment
-              .rules()
-              .evaluateStanding(
-                  ruleIndex,
-                  input,
-                  Objects.requireNonNullElse(confirmed, finding),
-                  confirmed != null);
-      recordDependencies(inHand);
-      if (isSameRule
-          && !supersededRuleIds.contains(rule.id())
-          && inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires
-          && addUnreadVariants(fires).equals(stored)) {
-        return true;
-      }
-    }
-    if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
-      issueIfChanged(
-          rule,
-          !environment.isEnabled(EngineFeature.STABLE_FINDINGS)
-              ? fires
-              : StandingFindings.stabilizeFinding(
-                  environment.rules(),
-                  ruleIndex,
-                  finding,
-                  fires,
-                  revised -> createStandingInput(revised, relevantFacts),
-                  this::recordDependencies));
-      return true;
-    }
-    return false;
-  }
-
-  private RuleInput createStandingInput(RuleOutcome.Fires finding, List<Fact> relevantFacts) {
-    boolean isLegacy = !environment.isEnabled(EngineFeature.UPDATED_STANDING_EVIDENCE);
-    // Supporting fills count as they do while a pharmacy is behind, so falling behind changes no
-    // version.
-    List<Fact> retained =
-        !isLegacy && freshness.isBehind(Source.Kind.PHARMACY)
-            ? StandingEvidence.listRetainable(finding)
-            : finding.supporting();
-    return RuleInput.of(
-        member,
-        relevantFacts,
-        freshness.systemTime(),
-        isLegacy ? Set.of() : freshness.getBehindKinds(),
-        _ -> retained);
-  }
-
-  /**
-   * Returns {@code finding} with the conclusion that the active version of its rule draws from its
-   * evidence at {@code issuedAt}, or null if that version does not fire.
-   */
-  private RuleOutcome.@Nullable Fires confirmFinding(
-      int ruleIndex, RuleOutcome.Fires finding, long issuedAt) {
-    List<Fact> cited =
-        Stream.concat(finding.supporting().stream(), finding.contradicting().stream())
-            .filter(environment.rules()::isRelevant)
-            .distinct()
-            .toList();
-    var input =
-        new RuleInput(
-            member.getDemographics(), cited, issuedAt, Set.of(), _ -> finding.supporting());
-    return environment.rules().evaluateFactsInHand(ruleIndex, input, finding).outcomes().getFirst()
-            instanceof RuleOutcome.Fires fires
-        ? fires.withEvidence(finding.supporting(), finding.contradicting())
-        : null;
-  }
-
-  /** Decides as {@link #reviseStanding} for engine version 1, which kept the version unchanged. */
-  private boolean isStillFounded(int ruleIndex, List<Fact> relevantFacts) {
-    boolean corrected = false;
-    for (Fact fact : listStandingSupport(environment.rules().getRules().get(ruleIndex).id())) {
-      RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
-      if (history == null || history.isWithdrawn()) {
-        return false;
-      }
-      corrected |= !history.isEffective(fact);
-    }
-    return !corrected
-        || evaluateRules(relevantFacts, Set.of()).outcomes().get(ruleIndex)
-            instanceof RuleOutcome.Fires;
-  }
-
-  private Assessment evaluateRules(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
-    Assessment assessment = environment.rules().evaluate(createInput(relevantFacts, behindKinds));
-    recordDependencies(assessment);
-    return assessment;
-  }
-
-  private void recordDependencies(Assessment assessment) {
-    validUntil = Math.min(validUntil, assessment.nextChangeAt());
-    readSetBits |= assessment.readSetBits();
-    for (RuleOutcome outcome : assessment.outcomes()) {
-      if (outcome instanceof RuleOutcome.Fires fires) {
-        citedRecordBits |= RecordFilters.computeRecordBits(fires.supporting());
-      }
-    }
-  }
-
-  private RuleInput createInput(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
-    // A silent pharmacy hides refills, whatever behindKinds assumes about other absence.
-    boolean retainsFills = freshness.isBehind(Source.Kind.PHARMACY);
-    return RuleInput.of(
-        member,
-        relevantFacts,
-        freshness.systemTime(),
-        behindKinds,
-        retainsFills ? this::listRetainedEvidence : _ -> List.of());
-  }
-
-  /** Every sync of a member reads its versions, so their size is limited. */
-  private List<Fact> limitEvidence(List<Fact> facts) {
-    int count = 0;
-    for (long byteCount = 0; count < facts.size() && byteCount < MAX_EVIDENCE_BYTES; count++) {
-      byteCount += facts.get(count).getSerializedSize();
-    }
-    return !environment.isEnabled(EngineFeature.LIMITED_EVIDENCE) ? facts : facts.subList(0, count);
-  }
-
-  /** A finding that cites a fact from after the last evaluation differs from every version. */
-  private boolean hasNewFact(List<Fact> facts) {
-    for (Fact fact : facts) {
-      if (fact.getSystemTime() > previous.getEvaluation().getSystemTime()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private RuleOutcome.Fires addUnreadVariants(RuleOutcome.Fires finding) {
-    return !environment.isEnabled(EngineFeature.UNREAD_EVIDENCE)
-        ? finding
-        : StandingEvidence.addUnreadVariants(finding, timeline, environment.rules());
-  }
-
-  private void issueIfChanged(Rule rule, RuleOutcome.Fires finding) {
-    RuleOutcome.Fires fires = addUnreadVariants(finding);
-    List<Fact> supporting = limitEvidence(fires.supporting());
-    List<Fact> contradicting = limitEvidence(fires.contradicting());
-    int supportingOmittedCount = fires.supporting().size() - supporting.size();
-    int contradictingOmittedCount = fires.contradicting().size() - contradicting.size();
-    boolean isReplaced =
-        supersededRuleIds.contains(rule.id())
-            || (!comparesAllVersions && (hasNewFact(supporting) || hasNewFact(contradicting)));
-    RecommendationVersion standing = isReplaced ? null : findStandingVersion(rule.id());
-    if (standing != null
-        && standing.getRuleVersion() == rule.version()
-        && standing.getIdentityVersion() == member.getIdentityVersion()
-        && standing.getSeverity() == fires.severity()
-        && standing.getSummary().equals(fires.summary())
-        && isSameEvidence(standing.getSupportingList(), supporting)
-        && standing.getSupportingOmittedCount() == supportingOmittedCount
-        && isSameEvidence(standing.getContradictingList(), contradicting)
-        && standing.getContradictingOmittedCount() == contradictingOmittedCount) {
-      return;
-    }
+  /** Numbers {@code content}, and makes it the standing version in {@code next}. */
+  private RecommendationVersion issueVersion(
+      RecommendationVersion content, MemberState previous, MemberState.Builder next) {
     var state =
         RecommendationState.newBuilder()
-            .setRuleId(rule.id())
-            .setSeverity(fires.severity())
+            .setRuleId(content.getRuleId())
+            .setSeverity(content.getSeverity())
             .setVersion(1);
-    RecommendationVersion waiting = findWaitingVersion(rule.id(), fires.severity());
-    int index = Recommendations.findIndex(next, rule.id());
+    int index = Recommendations.findIndex(next, content.getRuleId());
     if (index < 0) {
       next.addRecommendations(state);
     } else {
@@ -505,35 +412,37 @@ public final class MemberEvaluation {
       }
       next.setRecommendations(index, state.setVersion(replaced.getVersion() + 1));
     }
-    result
-        .addVersionsBuilder()
+    RecommendationVersion waiting = findWaitingVersion(content, previous);
+    return content.toBuilder()
         .setMemberId(member.getMemberId())
-        .setRuleId(rule.id())
         .setVersion(state.getVersion())
         .setFirstWaitingVersion(Recommendations.getFirstWaitingVersion(waiting))
         .setWaitingSince(Recommendations.getWaitingSince(waiting))
-        .setRuleVersion(rule.version())
-        .setIdentityVersion(member.getIdentityVersion())
-        .setSeverity(fires.severity())
-        .setSummary(fires.summary())
-        .addAllSupporting(supporting)
-        .setSupportingOmittedCount(supportingOmittedCount)
-        .addAllContradicting(contradicting)
-        .setContradictingOmittedCount(contradictingOmittedCount)
         .addAllCodeNames(
-            NamedEvidence.listCodeNames(supporting, contradicting, environment.rules()))
-        .addAllCauses(causes);
+            NamedEvidence.listCodeNames(
+                content.getSupportingList(), content.getContradictingList(), environment.rules()))
+        .addAllCauses(causes)
+        .build();
   }
 
-  /** Facts that a recommendation gained while its rule was unknown are listed in another order. */
-  private boolean isSameEvidence(List<Fact> stored, List<Fact> current) {
-    return stored.equals(current)
-        || (environment.isEnabled(EngineFeature.UNORDERED_EVIDENCE)
-            && stored.size() == current.size()
-            && new HashSet<>(stored).equals(new HashSet<>(current)));
+  /** Returns the version whose wait {@code content} continues, or the default. */
+  private RecommendationVersion findWaitingVersion(
+      RecommendationVersion content, MemberState previous) {
+    RecommendationState replaced = Recommendations.findStanding(previous, content.getRuleId());
+    if (environment.isEnabled(EngineFeature.CONTINUED_WAITS)
+        && content.getSeverity() == Severity.CRITICAL
+        && replaced != null) {
+      if (Recommendations.isOpenCritical(replaced, freshness.systemTime())) {
+        return versionReader.apply(replaced);
+      }
+      if (replaced.getDecision().getDeferUntil() > freshness.systemTime()) {
+        validUntil = Math.min(validUntil, replaced.getDecision().getDeferUntil());
+      }
+    }
+    return RecommendationVersion.getDefaultInstance();
   }
 
-  private void withdrawAllExcept(Set<String> retainedRuleIds) {
+  private void withdrawAllExcept(Set<String> retainedRuleIds, MemberState.Builder next) {
     for (int i = 0; i < next.getRecommendationsCount(); i++) {
       RecommendationState state = next.getRecommendations(i);
       if (!state.hasWithdrawal() && !retainedRuleIds.contains(state.getRuleId())) {

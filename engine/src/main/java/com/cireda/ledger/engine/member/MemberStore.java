@@ -14,6 +14,7 @@ import com.cireda.ledger.engine.writes.WriteContext;
 import com.cireda.ledger.model.AppliedAction;
 import com.cireda.ledger.model.DecidedAction;
 import com.cireda.ledger.model.DeviceSync;
+import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.InheritedActions;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.MemberEvent;
@@ -47,14 +48,17 @@ public final class MemberStore {
 
   /** Returns null when {@code memberId} is not enrolled. */
   public @Nullable Head getHead(String memberId) {
-    byte[] profile = reader.get(Table.PROFILES, Keys.encode(memberId));
-    if (profile == null) {
+    Member member = readProfile(memberId);
+    if (member == null) {
       return null;
     }
     FlatState state = readHead(Keys.encode(memberId)).latest().state();
-    return new Head(
-        Messages.parse(Member.parser(), profile),
-        state == null ? MemberState.getDefaultInstance() : state.toMessage());
+    return new Head(member, state == null ? MemberState.getDefaultInstance() : state.toMessage());
+  }
+
+  public @Nullable Member readProfile(String memberId) {
+    byte[] profile = reader.get(Table.PROFILES, Keys.encode(memberId));
+    return profile == null ? null : Messages.parse(Member.parser(), profile);
   }
 
   public Heads getHeads() {
@@ -141,6 +145,14 @@ public final class MemberStore {
     byte[] key = Keys.encodeVersion(memberId, state.getRuleId(), state.getVersion());
     return Messages.parse(
         RecommendationVersion.parser(), Objects.requireNonNull(reader.get(Table.VERSIONS, key)));
+  }
+
+  /** Returns the member's row of {@code Table.EVALUATIONS}, or the default instance. */
+  public Evaluation readEvaluation(String memberId) {
+    byte[] stored = reader.get(Table.EVALUATIONS, Keys.encode(memberId));
+    return stored == null
+        ? Evaluation.getDefaultInstance()
+        : Messages.parse(Evaluation.parser(), stored);
   }
 
   public boolean isInFeed(FeedKey key) {

@@ -227,9 +227,9 @@ public final class Partition {
     return scanner;
   }
 
-  private void recordFacts(HolderFacts group, WriteContext context) {
+  private void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context) {
     chartWatches.recordChange(group, context.systemTime());
-    boolean becamePending = pending.recordFacts(group, context);
+    boolean becamePending = !isEvaluated && pending.recordFacts(group, context);
     store
         .getHeads()
         .recordFacts(Keys.encode(group.getHolder()), context.systemTime(), becamePending);

@@ -21,6 +21,14 @@ public record Assessment(
         ImmutableLongArray.copyOf(parts.stream().mapToLong(Assessment::readSetBits)));
   }
 
+  /** The result keeps the earliest change of any rule. */
+  Assessment selectRule(int ruleIndex) {
+    return new Assessment(
+        List.of(outcomes.get(ruleIndex)),
+        nextChangeAt,
+        readSetBitsByRule.subArray(ruleIndex, ruleIndex + 1));
+  }
+
   public long readSetBits() {
     return readSetBitsByRule.stream().reduce(0, (union, bits) -> union | bits);
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -192,21 +193,37 @@ final class CompiledBundle implements RuleBundle {
           facts,
           selected -> evaluateRules(compiledRules, input.withFacts(selected), Set.of(), null));
     }
+    return prepareSelection(input, facts).apply(compiledRules);
+  }
+
+  /** A context credits a deadline only to its first reader, so each rule gets its own. */
+  @Override
+  public IntFunction<Assessment> prepareRules(RuleInput input) {
+    if (!EngineFeature.RULE_DEPENDENCIES.isEnabledIn(classifier.engineVersion())) {
+      return RuleBundle.super.prepareRules(input);
+    }
+    var evaluator = prepareSelection(input, indexFacts(input.facts()));
+    return ruleIndex -> evaluator.apply(List.of(compiledRules.get(ruleIndex)));
+  }
+
+  private Function<List<CompiledRule>, Assessment> prepareSelection(
+      RuleInput input, FactIndex facts) {
     FactIndex extended = DisputedFacts.addPossibleFindings(facts, this);
     RuleInput indexed = input.withFacts(extended);
     List<DisputedFacts.DisputedFact> disputed = DisputedFacts.findUncertain(extended, facts.size());
     if (disputed.isEmpty()) {
-      return evaluateRules(compiledRules, indexed, Set.of(), null);
+      return selected -> evaluateRules(selected, indexed, Set.of(), null);
     }
-    return Assessment.concatenate(
-        compiledRules.stream()
-            .map(rule ->
-                DisputedFacts.evaluateSubsets(
-                    rule,
-                    extended,
-                    disputed,
-                    omitted -> evaluateRules(List.of(rule), indexed, omitted, null)))
-            .toList());
+    return selected ->
+        Assessment.concatenate(
+            selected.stream()
+                .map(rule ->
+                    DisputedFacts.evaluateSubsets(
+                        rule,
+                        extended,
+                        disputed,
+                        omitted -> evaluateRules(List.of(rule), indexed, omitted, null)))
+                .toList());
   }
 
   @Override

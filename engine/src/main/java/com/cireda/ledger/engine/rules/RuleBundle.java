@@ -4,6 +4,7 @@ import com.cireda.ledger.engine.terminology.Vocabulary;
 import com.cireda.ledger.model.Fact;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
@@ -82,6 +83,14 @@ public interface RuleBundle {
 
   /** Evaluates every rule. Never throws on any input. */
   Assessment evaluate(RuleInput input);
+
+  /**
+   * Returns a function from a rule's index to its assessment alone. {@code input} must not change
+   * while it is in use.
+   */
+  default IntFunction<Assessment> prepareRules(RuleInput input) {
+    return evaluate(input)::selectRule;
+  }
 
   /**
    * Evaluates one rule as if the records that are not understood were absent and, for the clauses

@@ -29,9 +29,28 @@ public final class UnknownRecordTable {
 
   public static void addRecords(
       UnknownRecords.Builder table, String ruleId, List<UnknownRecords.Item> records) {
-    var rule = table.addRulesBuilder().setRuleId(ruleId).setRecordCount(records.size());
-    for (UnknownRecords.Item record : records.stream().limit(MAX_ITEMS_PER_RULE).toList()) {
-      UnknownRecords.Item item = record.toBuilder().setFact(truncateFact(record.getFact())).build();
+    List<UnknownRecords.Item> items =
+        records.stream()
+            .limit(MAX_ITEMS_PER_RULE)
+            .map(record -> record.toBuilder().setFact(truncateFact(record.getFact())).build())
+            .toList();
+    addExcerpt(table, ruleId, new Excerpt(items, records.size()));
+  }
+
+  /** Copies what leaves a rule's outcome open from {@code source} to {@code target}. */
+  public static void copyRule(Evaluation source, String ruleId, Evaluation.Builder target) {
+    Excerpt excerpt = getExcerpt(source.getUnknown(), ruleId);
+    if (excerpt.recordCount() > 0) {
+      addExcerpt(target.getUnknownBuilder(), ruleId, excerpt);
+    }
+    if (source.getIndeterminateRuleIdsList().contains(ruleId)) {
+      target.addIndeterminateRuleIds(ruleId);
+    }
+  }
+
+  private static void addExcerpt(UnknownRecords.Builder table, String ruleId, Excerpt excerpt) {
+    var rule = table.addRulesBuilder().setRuleId(ruleId).setRecordCount(excerpt.recordCount());
+    for (UnknownRecords.Item item : excerpt.items()) {
       if (!table.getItemsList().contains(item)) {
         table.addItems(item);
       }

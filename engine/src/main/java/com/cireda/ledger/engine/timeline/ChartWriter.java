@@ -72,8 +72,7 @@ public final class ChartWriter {
       Iterable<String> citedRecordIds,
       Predicate<String> isArchivableSource,
       KeyValueWriter writer) {
-    if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
-        || nearlyFullHolders.contains(holder)) {
+    if (isAppendChecked(holder, systemTime, suffix.length)) {
       Appended appended =
           EngineFeature.CHART_ROLLOVER.isEnabledIn(engineVersion)
                   && ChartRollover.isDue(
@@ -101,6 +100,12 @@ public final class ChartWriter {
     }
     writer.append(Table.CHARTS, Keys.encode(holder), suffix);
     return Appended.WHOLE;
+  }
+
+  /** Whether an append of {@code byteCount} bytes must read the tail. Thread-safe. */
+  public boolean isAppendChecked(String holder, long systemTime, int byteCount) {
+    return Keys.isSampled(holder.hashCode(), systemTime, byteCount, SAMPLE_PERIOD_BYTES)
+        || nearlyFullHolders.contains(holder);
   }
 
   private Appended rollOverChart(
@@ -138,7 +143,7 @@ public final class ChartWriter {
         });
   }
 
-  /** As {@link #appendArrivals}, for a block that a change of links moves here. */
+  /** As {@link #appendArrivals}, but always checked, and without a rollover. */
   public List<Fact> appendMoved(
       String holder, long systemTime, byte[] suffix, KeyValueWriter writer) {
     List<Fact> refused = appendChecked(holder, suffix, false, writer);

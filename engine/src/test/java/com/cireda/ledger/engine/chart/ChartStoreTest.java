@@ -28,7 +28,7 @@ class ChartStoreTest {
   private final Environment environment =
       new Environment(new TreeMap<>(), RuleBundles.compile(RuleBundles.readBundledSource()), 1, 2);
   private final ChartStore charts =
-      new ChartStore(0, createReader(), new ChartCache(64 << 20), (_, _) -> {});
+      new ChartStore(0, createReader(), new ChartCache(64 << 20), (_, _, _) -> {});
   private final Thread competitor =
       Thread.ofPlatform()
           .unstarted(() -> ChartMemory.EVALUATIONS.runAction(Long.MAX_VALUE, () -> {}));
