@@ -2674,6 +2674,7 @@ components:
             listId: {type: string, description: "The prefix of the record ids of a list's items, as `TYPE/PATIENT/…`."}
             sender: {type: string, description: "The sending facility. Its withdrawal of another's list item is disputed."}
             inheritsQualifiers: {type: boolean, description: Whether a visit keeps the qualifiers of its earlier end.}
+            hasBegun: {type: boolean, description: "Whether the row shows that its visit has begun, as a transfer does. It then opens a planned visit."}
             transactionTime: {type: string, description: "Of an order, as it was written. An end that repeats an earlier row's takes effect at the time of `clock`."}
             supplyDays: {type: integer, minimum: 0, maximum: 36500, description: "For an end, the days from its time to validTo. Otherwise how long the order's fills last. A completed order lasts that long from its start, and at least one fill from its completion."}
         relation:
@@ -2711,9 +2712,9 @@ components:
           description: >-
             Marks a row that an earlier release may have read differently. It replaces the variant of its revision with the same code and
             value that was stored before the upgrade. The properties are what an earlier release derived, where they differ:
-            `validFrom` up to 0.4.0, the others in 0.1.0. Not returned by reads.
+            `row`, the whole observation, in 0.5.0, `validFrom` up to 0.4.0, and the others in 0.1.0. Not returned by reads.
           type: object
-          properties: {recordId: {type: string}, revision: {type: integer}, validFrom: {type: string}}
+          properties: {recordId: {type: string}, revision: {type: integer}, validFrom: {type: string}, row: {type: object}}
         patient:
           description: >-
             The person whom the sender means. If this contradicts the patient's member, the row becomes a quarantine item of format
@@ -2758,6 +2759,13 @@ components:
         prescriber: {type: string}
         details: {type: string, description: "What else a reader must know, such as an allergy's reaction, or a result's flag, range and comments. No rule reads it."}
         qualifiers: {type: array, maxItems: 32, items: {type: string}}
+        securityLabels:
+          description: >-
+            The codes by which the source marks the record as confidential, such as `R` or `42CFRPart2`. Reads return them sorted, with the fact.
+            A revision that is sent again with further labels gains them.
+          type: array
+          maxItems: 32
+          items: {type: string}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
     FactType: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}

@@ -27,6 +27,9 @@ public final class Details {
           entry("POS", "Positive"),
           entry("NEG", "Negative"));
 
+  /** The value of a result that its source sent only as a document. No rule can compare it. */
+  public static final String DOCUMENT_VALUE = "(document, not shown)";
+
   private Details() {}
 
   /** Each of {@code comments} has the lines of one text, which a resend may extend. */

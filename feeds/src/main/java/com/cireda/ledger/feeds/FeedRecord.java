@@ -64,9 +64,10 @@ public record FeedRecord(
 
   /** {@code patientIds} has the numbers that the ledger resolved to another patient id. */
   public Translation translate(Map<PatientStatement.PatientNumber, String> patientIds) {
-    Translation translation = runTranslator(new Translation(patientIds, false));
-    if (translation.hasFormerReading()) {
-      translation.addFormerReadings(runTranslator(new Translation(patientIds, true)));
+    Translation translation =
+        runTranslator(new Translation(patientIds, Translation.Release.CURRENT));
+    for (Translation.Release release : translation.getDifferingReleases()) {
+      translation.addFormerReadings(runTranslator(new Translation(patientIds, release)));
     }
     return translation;
   }

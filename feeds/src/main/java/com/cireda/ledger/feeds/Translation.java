@@ -5,15 +5,26 @@ import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.QuarantineItem;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one record means for the ledger. Its readable parts are loaded even if it has errors. */
 public final class Translation {
+  /** The release whose reading a translation reproduces. */
+  public enum Release {
+    /** Only its record ids and revisions are sent. */
+    V0_1,
+    /** Its whole rows are sent, so that the ledger replaces exactly those. */
+    V0_5,
+    CURRENT
+  }
+
   /** Marks the cause of a record that must not be replayed unchanged. */
   public static final String TRUNCATION_MARK = "may be truncated";
 
@@ -38,8 +49,11 @@ public final class Translation {
   private final List<String> possiblePatientIds = new ArrayList<>();
 
   private final Map<PatientStatement.PatientNumber, String> patientIds;
-  private final boolean isFormerReading;
-  private boolean hasFormerReading;
+  private final Release release;
+
+  /** The earlier releases that read the record differently. */
+  private final Set<Release> differingReleases = EnumSet.noneOf(Release.class);
+
   private Instant present = Instant.now();
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
@@ -51,23 +65,25 @@ public final class Translation {
   private List<String> partTypes = List.of();
   private List<String> failedTypes = List.of();
 
-  Translation(Map<PatientStatement.PatientNumber, String> patientIds, boolean isFormerReading) {
+  Translation(Map<PatientStatement.PatientNumber, String> patientIds, Release release) {
     this.patientIds = patientIds;
-    this.isFormerReading = isFormerReading;
+    this.release = release;
   }
 
   /**
-   * Returns {@code current}, for which release 0.1.0 read {@code former}. If they differ, the
-   * record is translated once more with the former values, for the record ids and revisions that
-   * 0.1.0 stored.
+   * Returns {@code current}, for which the {@code earlier} release read {@code former}. If they
+   * differ, the record is translated once more with the former values, for the rows that this
+   * release stored.
    */
-  public <T extends @Nullable Object> T chooseReading(T current, T former) {
-    hasFormerReading |= !Objects.equals(current, former);
-    return isFormerReading ? former : current;
+  public <T extends @Nullable Object> T chooseReading(T current, Release earlier, T former) {
+    if (!Objects.equals(current, former)) {
+      differingReleases.add(earlier);
+    }
+    return release.compareTo(earlier) <= 0 ? former : current;
   }
 
-  boolean hasFormerReading() {
-    return hasFormerReading;
+  Set<Release> getDifferingReleases() {
+    return differingReleases;
   }
 
   void addFormerReadings(Translation former) {
@@ -76,14 +92,26 @@ public final class Translation {
         former.observations.size() == observations.size() && index < observations.size();
         index++) {
       Observation fact = observations.get(index);
-      Observation formerFact = former.observations.get(index);
-      observations.set(
-          index,
-          fact.withEarlierReading(
-              new Observation.EarlierReading(
-                  formerFact.recordId().equals(fact.recordId()) ? null : formerFact.recordId(),
-                  formerFact.revision() == fact.revision() ? null : formerFact.revision(),
-                  fact.earlierReading() == null ? null : fact.earlierReading().validFrom())));
+      Observation formerFact = former.observations.get(index).withEarlierReading(null);
+      Observation.EarlierReading known =
+          Objects.requireNonNullElse(
+              fact.earlierReading(), new Observation.EarlierReading(null, null));
+      if (former.release == Release.V0_1) {
+        observations.set(
+            index,
+            fact.withEarlierReading(
+                new Observation.EarlierReading(
+                    formerFact.recordId().equals(fact.recordId()) ? null : formerFact.recordId(),
+                    formerFact.revision() == fact.revision() ? null : formerFact.revision(),
+                    known.validFrom(),
+                    known.row())));
+      } else if (!formerFact.equals(fact.withEarlierReading(null))) {
+        observations.set(
+            index,
+            fact.withEarlierReading(
+                new Observation.EarlierReading(
+                    known.recordId(), known.revision(), known.validFrom(), formerFact)));
+      }
     }
   }
 

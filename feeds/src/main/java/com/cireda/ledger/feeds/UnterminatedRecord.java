@@ -99,6 +99,7 @@ public record UnterminatedRecord(
     var effects = new ArrayList<Object>();
     for (Observation fact : translation.getObservations()) {
       ObjectNode fields = Json.MAPPER.valueToTree(fact);
+      fields.remove("earlierReading");
       effects.add(
           fields.without(endsInRoute ? List.of("details", "directions") : List.of("details")));
     }

@@ -8,15 +8,18 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
-/** Variants that differ only in their details state the same, and do not contradict each other. */
+/**
+ * Variants that differ only in their details or security labels state the same, and do not
+ * contradict each other.
+ */
 public final class DetailVariants {
   private static final String SEPARATOR = "; ";
 
   private DetailVariants() {}
 
   /**
-   * Keeps the first of the {@code variants} whose {@code content} is equal without its details, and
-   * gives it the details of all.
+   * Keeps the first of the {@code variants} whose {@code content} is equal without its details and
+   * security labels, and gives it those of all.
    */
   public static List<Fact> mergeVariants(List<Fact> variants, UnaryOperator<Fact> content) {
     if (variants.size() <= 1) {
@@ -26,10 +29,16 @@ public final class DetailVariants {
     for (Fact variant : variants) {
       byContent
           .computeIfAbsent(
-              content.apply(variant).toBuilder().clearDetails().build(), _ -> new ArrayList<>())
+              content.apply(variant).toBuilder().clearDetails().clearSecurityLabels().build(),
+              _ -> new ArrayList<>())
           .add(variant);
     }
-    return byContent.values().stream().map(DetailVariants::joinDetails).toList();
+    return byContent.values().stream()
+        .map(copies ->
+            FactContents.addSecurityLabels(
+                joinDetails(copies),
+                copies.stream().flatMap(copy -> copy.getSecurityLabelsList().stream()).toList()))
+        .toList();
   }
 
   private static Fact joinDetails(List<Fact> copies) {

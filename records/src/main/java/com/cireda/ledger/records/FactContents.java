@@ -3,6 +3,8 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.model.Fact;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import java.util.Collection;
+import java.util.TreeSet;
 
 /** Compares what facts state. */
 public final class FactContents {
@@ -42,7 +44,25 @@ public final class FactContents {
         : fact;
   }
 
-  /** Returns {@code fact} without what orders it. Every withdrawal has the same effect. */
+  /** Returns {@code fact} with {@code labels} among its security labels. */
+  public static Fact addSecurityLabels(Fact fact, Collection<String> labels) {
+    if (fact.getSecurityLabelsList().containsAll(labels)) {
+      return fact;
+    }
+    var union = new TreeSet<>(labels);
+    union.addAll(fact.getSecurityLabelsList());
+    return fact.toBuilder().clearSecurityLabels().addAllSecurityLabels(union).build();
+  }
+
+  public static Fact removeSecurityLabels(Fact fact) {
+    return fact.getSecurityLabelsCount() == 0
+        ? fact
+        : fact.toBuilder().clearSecurityLabels().build();
+  }
+
+  /**
+   * Returns {@code fact} without what orders or labels it. Every withdrawal has the same effect.
+   */
   public static Fact getContent(Fact fact) {
     return isActive(fact)
         ? fact.toBuilder()
@@ -53,6 +73,7 @@ public final class FactContents {
             .clearSystemTime()
             .clearFiling()
             .clearGroupPrefix()
+            .clearSecurityLabels()
             .build()
         : Fact.getDefaultInstance();
   }

@@ -3,6 +3,9 @@ package com.cireda.ledger.records;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordEvent;
 import com.cireda.ledger.records.WithdrawalPolicy.Patient;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -49,7 +52,7 @@ abstract class Reducer {
   final Reduction reduceEvents(List<RowEvent> events) {
     EventOrder.groupEvents(events).forEach(this::foldGroup);
     finishFold();
-    return collectReadings();
+    return collectReadings(events);
   }
 
   final RecordState addRecord(RowEvent event) {
@@ -215,16 +218,28 @@ abstract class Reducer {
         .equals(new RecordState(rejection).getContent(rejection.fact()));
   }
 
-  private Reduction collectReadings() {
+  /** A message without a security label does not remove that of another one about its record. */
+  private Reduction collectReadings(List<RowEvent> events) {
+    ListMultimap<String, RowEvent> labelledByRecordId =
+        Multimaps.index(
+            Iterables.filter(events, event -> event.fact().getSecurityLabelsCount() > 0),
+            RowEvent::getRecordId);
     var readings = new ArrayList<Reading>();
     var disputed = new LinkedHashMap<RecordState.Doubt, List<Reading>>();
     RecordState.indexRecords(records)
         .forEach((key, record) -> {
           List<Fact> effective = record.streamEffective().toList();
+          List<String> labels =
+              labelledByRecordId.get(record.origin.getRecordId()).stream()
+                  .filter(event -> relatePatients(record, event) != Patient.OTHER_MEMBER)
+                  .flatMap(event -> event.fact().getSecurityLabelsList().stream())
+                  .toList();
           for (int index = 0; index < effective.size(); index++) {
             readings.add(
                 new Reading(
-                    key + '\0' + index, record.getContent(effective.get(index)), record.seedId));
+                    key + '\0' + index,
+                    FactContents.addSecurityLabels(record.getContent(effective.get(index)), labels),
+                    record.seedId));
             // The course that ended before a possible resend is certain.
             if (record.doubt != null
                 && (record.doubt.cause() != Dispute.Cause.RESEND

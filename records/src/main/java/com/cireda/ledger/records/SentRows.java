@@ -7,6 +7,8 @@ import com.cireda.ledger.model.RecordEvent;
 import com.cireda.ledger.model.RevisionClock;
 import com.cireda.ledger.model.Sending;
 import com.cireda.ledger.model.SentRow;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -32,6 +34,10 @@ public final class SentRows {
   private static final int MAX_DELIVERY_COUNT = 3;
 
   private final Map<Fact, NavigableMap<Long, Sending>> sendingsByContent = new LinkedHashMap<>();
+
+  /** A row that is sent again with security labels is the same row, and gains them. */
+  private final SetMultimap<Fact, String> labelsByContent = HashMultimap.create();
+
   private int sendingCount;
   private long contentBytes;
 
@@ -99,7 +105,11 @@ public final class SentRows {
     return sendingsByContent.entrySet().stream()
         .map(row ->
             SentRow.newBuilder()
-                .setFact(row.getKey())
+                .setFact(
+                    labelsByContent.isEmpty()
+                        ? row.getKey()
+                        : FactContents.addSecurityLabels(
+                            row.getKey(), labelsByContent.get(row.getKey())))
                 .addAllSendings(row.getValue().values())
                 .build())
         .toList();
@@ -111,14 +121,19 @@ public final class SentRows {
     return (sendingCount < (isList ? MAX_LIST_SENDING_COUNT : MAX_SENDING_COUNT)
             && contentBytes < MAX_CONTENT_BYTES)
         || sendingsByContent
-            .getOrDefault(row.getFact(), Collections.emptyNavigableMap())
+            .getOrDefault(
+                FactContents.removeSecurityLabels(row.getFact()), Collections.emptyNavigableMap())
             .containsKey(row.getSendings(0).getRecordedSecond());
   }
 
   public void addRow(SentRow row) {
+    Fact content = FactContents.removeSecurityLabels(row.getFact());
+    for (String label : row.getFact().getSecurityLabelsList()) {
+      contentBytes += labelsByContent.put(content, label) ? label.length() : 0;
+    }
     NavigableMap<Long, Sending> sendings =
-        sendingsByContent.computeIfAbsent(row.getFact(), _ -> new TreeMap<>());
-    contentBytes += sendings.isEmpty() ? row.getFact().getSerializedSize() : 0;
+        sendingsByContent.computeIfAbsent(content, _ -> new TreeMap<>());
+    contentBytes += sendings.isEmpty() ? content.getSerializedSize() : 0;
     sendingCount -= sendings.size();
     row.getSendingsList()
         .forEach(sending ->
@@ -250,7 +265,8 @@ public final class SentRows {
     row.getSendingsList().forEach(sending -> removeSending(row.getFact(), sending));
   }
 
-  void removeSending(Fact content, Sending sending) {
+  void removeSending(Fact row, Sending sending) {
+    Fact content = FactContents.removeSecurityLabels(row);
     NavigableMap<Long, Sending> sendings = sendingsByContent.get(content);
     if (sendings != null && sendings.remove(sending.getRecordedSecond()) != null) {
       sendingCount--;

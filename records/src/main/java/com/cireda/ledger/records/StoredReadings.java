@@ -72,7 +72,8 @@ public final class StoredReadings {
     assigned.forEach((recordId, reading) -> {
       Fact fact =
           byRecordId.getOrDefault(recordId, RowLog.StoredReading.getDefaultInstance()).getFact();
-      if (!hasContent(fact, reading)) {
+      if (!hasContent(fact, reading)
+          || !reading.fact().getSecurityLabelsList().equals(fact.getSecurityLabelsList())) {
         long revision = Math.max(fact.getRevision(), floors.applyAsLong(recordId));
         fact =
             reading.fact().toBuilder()
@@ -141,6 +142,10 @@ public final class StoredReadings {
     return stored.getPatientId().equals(reading.fact().getPatientId())
         && stored.getValidFrom() == reading.fact().getValidFrom()
         && FactContents.getContent(stored)
-            .equals(reading.fact().toBuilder().setRecordId(stored.getRecordId()).build());
+            .equals(
+                reading.fact().toBuilder()
+                    .setRecordId(stored.getRecordId())
+                    .clearSecurityLabels()
+                    .build());
   }
 }

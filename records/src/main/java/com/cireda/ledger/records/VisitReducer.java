@@ -69,7 +69,8 @@ final class VisitReducer extends NumberedRecordReducer {
 
   private static boolean isUpdateWithoutEnd(RowEvent event) {
     return event.fact().getFiling().getInstance().getRole() == RecordInstance.Role.UPDATE
-        && !event.fact().hasValidTo();
+        && !event.fact().hasValidTo()
+        && !event.getDetails().getHasBegun();
   }
 
   private static boolean isMention(RowEvent event) {

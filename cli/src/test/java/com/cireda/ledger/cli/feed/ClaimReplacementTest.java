@@ -76,6 +76,42 @@ class ClaimReplacementTest {
     assertThat(feed.readQuarantine()).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"urn:uuid:7, 1", "urn:uuid:7, 2", "resource:0, 1", "resource:0, 2"})
+  void aReplacementNamesItsPriorClaimByAFullUrl(String fullUrl, int priorPosition)
+      throws IOException {
+    String prior =
+        "{\"fullUrl\":\"%s\",\"resource\":%s}"
+            .formatted(fullUrl, RecordHistoryCase.formatRecord(formatClaim("a", 1, 2, ""), "@"));
+    String replacement =
+        "{\"resource\":%s}"
+            .formatted(
+                RecordHistoryCase.formatRecord(
+                    formatClaim("a", 2, 3, formatPrior("'claim':{'reference':'" + fullUrl + "'}")),
+                    "@"));
+    feed.importText(
+            "claims.json",
+            "{\"resourceType\":\"Bundle\",\"entry\":[%s]}"
+                .formatted(
+                    priorPosition == 1 ? prior + "," + replacement : replacement + "," + prior))
+        .requireSuccess();
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("c2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"%1, 1, 0", "other, 2, 1"})
+  void theUuidOfAnEarlierImportWithdrawsItsClaimOrDisputesThoseOfItsDate(
+      String uuid, int expectedFactCount, int expectedItemCount) throws IOException {
+    importRecords(
+        feed,
+        formatClaim("a", 1, 2, ""),
+        formatClaim("a", 2, 3, formatPrior("'claim':{'reference':'urn:uuid:" + uuid + "'}")));
+
+    assertThat(feed.readFactField("@a", "code")).contains("c2").hasSize(expectedFactCount);
+    assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
   private static String formatPrior(String target) {
     return ",'related':[{'relationship':{'coding':[{'code':'prior'}]}," + target + "}]";
   }

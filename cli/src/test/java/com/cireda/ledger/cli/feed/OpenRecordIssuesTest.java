@@ -61,18 +61,6 @@ class OpenRecordIssuesTest {
   }
 
   @Test
-  @KnownIssue(value = "JF4", failure = "classes of the transferred patient's visits")
-  void aTransferAfterAPreAdmissionOpensTheStay() throws IOException {
-    String visit = "%s ADT^%s a PV1 2=I 19=%% 44=202603020800";
-
-    importRecords(feed, visit.formatted("01", "A05"), visit.formatted("06", "A02"));
-
-    assertThat(feed.readFactField("@a", "code"))
-        .as("classes of the transferred patient's visits")
-        .containsExactly("IMP");
-  }
-
-  @Test
   @KnownIssue(value = "NH3", failure = "codes or items of the undated versions")
   void aComponentThatAnUndatedVersionOmitsIsWithdrawnOrDisputed() throws IOException {
     String result = "Observation a 'status':'final','valueInteger':4";

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     ends the record at {@code validTo}
  * @param sentPatientId the patient number in the source's message, if it is not {@code patientId}
  * @param details what else a reader must know, such as a reaction or a comment on a result
+ * @param securityLabels the codes by which the source marks the record as confidential
  */
 public record Observation(
     String patientId,
@@ -60,7 +61,88 @@ public record Observation(
     @Nullable String directions,
     @Nullable String prescriber,
     @Nullable Relation relation,
-    @Nullable String details) {
+    @Nullable String details,
+    @Nullable List<String> securityLabels) {
+
+  /** Creates a row without security labels. */
+  public Observation(
+      String patientId,
+      String recordId,
+      long revision,
+      @Nullable Long reissueRevision,
+      @Nullable String status,
+      @Nullable Boolean prefix,
+      @Nullable String groupPrefix,
+      @Nullable Namespace namespace,
+      @Nullable Tie tie,
+      @Nullable Long restatementRevision,
+      @Nullable String type,
+      @Nullable String system,
+      @Nullable String code,
+      @Nullable String display,
+      @Nullable List<Coding> otherCodings,
+      @Nullable Object value,
+      @Nullable String unit,
+      @Nullable String comparator,
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable Integer daysSupply,
+      @Nullable Boolean negated,
+      @Nullable List<String> qualifiers,
+      @Nullable Patient patient,
+      @Nullable Observation formerReading,
+      @Nullable Instance instance,
+      @Nullable Order order,
+      @Nullable String inherits,
+      @Nullable EarlierReading earlierReading,
+      @Nullable Clock clock,
+      @Nullable Event event,
+      @Nullable Delivery delivery,
+      @Nullable String sentPatientId,
+      @Nullable String directions,
+      @Nullable String prescriber,
+      @Nullable Relation relation,
+      @Nullable String details) {
+    this(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading,
+        instance,
+        order,
+        inherits,
+        earlierReading,
+        clock,
+        event,
+        delivery,
+        sentPatientId,
+        directions,
+        prescriber,
+        relation,
+        details,
+        null);
+  }
 
   /** Creates a row without a relation or details. */
   public Observation(
@@ -429,10 +511,19 @@ public record Observation(
 
   /**
    * Marks a row that an earlier release may have read differently. Has the id and revision of
-   * release 0.1.0, and the start that releases up to 0.4.0 read, where they differ.
+   * release 0.1.0, the start that releases up to 0.4.0 read, and the row that release 0.5.0 read,
+   * where they differ.
    */
   public record EarlierReading(
-      @Nullable String recordId, @Nullable Long revision, @Nullable String validFrom) {
+      @Nullable String recordId,
+      @Nullable Long revision,
+      @Nullable String validFrom,
+      @Nullable Observation row) {
+    public EarlierReading(
+        @Nullable String recordId, @Nullable Long revision, @Nullable String validFrom) {
+      this(recordId, revision, validFrom, null);
+    }
+
     public EarlierReading(@Nullable String recordId, @Nullable Long revision) {
       this(recordId, revision, null);
     }
@@ -449,6 +540,7 @@ public record Observation(
    * @param transactionTime of an order, as it was written, because a change may repeat the first
    * @param supplyDays for an end, the days from its time to {@code validTo}; otherwise how long the
    *     order's fills last
+   * @param hasBegun whether the row shows that its visit has begun, as a transfer does
    */
   public record Event(
       String kind,
@@ -457,7 +549,19 @@ public record Observation(
       @Nullable String sender,
       @Nullable Boolean inheritsQualifiers,
       @Nullable String transactionTime,
-      @Nullable Integer supplyDays) {
+      @Nullable Integer supplyDays,
+      @Nullable Boolean hasBegun) {
+    public Event(
+        String kind,
+        String action,
+        @Nullable String listId,
+        @Nullable String sender,
+        @Nullable Boolean inheritsQualifiers,
+        @Nullable String transactionTime,
+        @Nullable Integer supplyDays) {
+      this(kind, action, listId, sender, inheritsQualifiers, transactionTime, supplyDays, null);
+    }
+
     public Event(
         String kind,
         String action,
@@ -566,7 +670,7 @@ public record Observation(
         sentPatientId);
   }
 
-  public Observation withEarlierReading(EarlierReading reading) {
+  public Observation withEarlierReading(@Nullable EarlierReading reading) {
     return createCopy(order, otherCodings, formerReading, reading, tie, delivery, sentPatientId);
   }
 
@@ -644,7 +748,8 @@ public record Observation(
         directions,
         prescriber,
         relation,
-        details);
+        details,
+        securityLabels);
   }
 
   /** Sets the optional fields by name. */
@@ -682,6 +787,7 @@ public record Observation(
     private @Nullable String prescriber;
     private @Nullable String details;
     private @Nullable Relation relation;
+    private @Nullable List<String> securityLabels;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -782,6 +888,11 @@ public record Observation(
       return this;
     }
 
+    public Builder securityLabels(List<String> securityLabels) {
+      this.securityLabels = securityLabels.isEmpty() ? null : List.copyOf(securityLabels);
+      return this;
+    }
+
     public Builder prescriber(@Nullable String prescriber) {
       this.prescriber = prescriber;
       return this;
@@ -875,7 +986,8 @@ public record Observation(
           directions,
           prescriber,
           relation,
-          details);
+          details,
+          securityLabels);
     }
   }
 }

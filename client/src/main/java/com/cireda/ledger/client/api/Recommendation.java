@@ -54,8 +54,10 @@ public record Recommendation(
       @Nullable String prescriber,
       @Nullable String author,
       List<Coding> otherCodings,
-      @Nullable String details) {
+      @Nullable String details,
+      List<String> securityLabels) {
     public Evidence {
+      securityLabels = Json.getOrEmpty(securityLabels);
       otherCodings = Json.getOrEmpty(otherCodings);
     }
   }

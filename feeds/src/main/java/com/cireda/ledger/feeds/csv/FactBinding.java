@@ -8,6 +8,7 @@ import com.cireda.ledger.feeds.Directions;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.cireda.ledger.feeds.SecurityLabels;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class FactBinding {
               "claim")
           .collect(Collectors.toMap(type -> type.toLowerCase(Locale.ROOT), type -> type));
   private static final Pattern DAYS = Pattern.compile("(\\d{1,4})(?:[.,]0{1,2})?");
+  private static final Pattern LABEL_SEPARATOR = Pattern.compile("[,;|~\\v]");
 
   final Cell code;
   final boolean perLine;
@@ -62,6 +64,7 @@ final class FactBinding {
   private final Cell directions;
   private final Cell prescriber;
   private final Cell details;
+  private final Cell securityLabels;
   private final List<Cell> modifiers;
 
   /** {@code number} replaces {@code #} in column names. */
@@ -95,6 +98,7 @@ final class FactBinding {
     directions = binder.apply(columns.directions());
     prescriber = binder.apply(columns.prescriber());
     details = binder.apply(columns.details());
+    securityLabels = binder.apply(columns.securityLabels());
     modifiers =
         Objects.requireNonNullElse(columns.modifiers(), List.<String>of()).stream()
             .map(binder)
@@ -130,7 +134,8 @@ final class FactBinding {
                 disposition,
                 directions,
                 prescriber,
-                details))
+                details,
+                securityLabels))
         .map(cell -> cell.readValue(row))
         .toList();
   }
@@ -156,6 +161,11 @@ final class FactBinding {
             .directions(Directions.joinSteps(Stream.of(directions.readValue(row))))
             .prescriber(Directions.joinName(Stream.of(prescriber.readValue(row))))
             .details(Details.joinParts(Stream.of(details.readValue(row)), List.of()));
+    if (!securityLabels.readValue(row).isEmpty()) {
+      fact.securityLabels(
+          SecurityLabels.selectLabels(
+              LABEL_SEPARATOR.splitAsStream(securityLabels.readValue(row))));
+    }
     if (!value.readValue(row).isEmpty()) {
       readValue(row).applyTo(fact, unit.readValue(row));
       if (dates.isAmbiguous(validFrom, row)) {

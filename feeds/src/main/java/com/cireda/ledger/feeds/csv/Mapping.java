@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.csv;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,7 +64,8 @@ public record Mapping(
                 .toList())
         .toString()
         // Earlier releases stored digests of this text, which had no such settings.
-        .replaceAll(", (disposition|directions|prescriber|details)=(null|\\$\\w+\\?)", "")
+        .replaceAll(
+            ", (disposition|directions|prescriber|details|securityLabels)=(null|\\$\\w+\\?)", "")
         .replaceAll(", modifiers=(null|\\[(\\$\\w+\\?(, )?)*])", "");
   }
 
@@ -131,6 +133,7 @@ public record Mapping(
       @Nullable String directions,
       @Nullable String prescriber,
       @Nullable String details,
+      @Nullable String securityLabels,
       @Nullable List<String> modifiers,
       boolean perLine) {
     public FactColumns {
@@ -170,11 +173,21 @@ public record Mapping(
               + file
               + (e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr())
               + ": "
-              + (e.getCause() instanceof IllegalArgumentException cause
-                  ? cause.getMessage()
-                  : e.getOriginalMessage()),
+              + describeError(e),
           e);
     }
+  }
+
+  private static String describeError(JsonProcessingException error) {
+    if (error instanceof UnrecognizedPropertyException unknown) {
+      return "unknown key '%s'; expected one of %s"
+          .formatted(
+              unknown.getPropertyName(),
+              unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList());
+    }
+    return error.getCause() instanceof IllegalArgumentException cause
+        ? String.valueOf(cause.getMessage())
+        : error.getOriginalMessage();
   }
 
   /** Returns the mapping of the RIF files and of files whose columns are the API's fields. */

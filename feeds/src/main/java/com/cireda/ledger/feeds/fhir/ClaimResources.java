@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Translates Claim and ExplanationOfBenefit, which share element names but no Java type. */
 final class ClaimResources {
   private static final int ALIAS_COUNT_MAX = 16;
+  private static final String UUID_PREFIX = "urn:uuid:";
 
   private static final String SUPPLY_EXTENSION_URL =
       "https://bluebutton.cms.gov/resources/variables/days_suply_num";
@@ -268,10 +269,8 @@ final class ClaimResources {
             ? facts.getRevision(Stage.RETRACTED)
             : ResourceFacts.FINAL_REVISION;
     if (!replacesPrior) {
-      List<String> kept =
-          priors.stream().filter(prior -> prior.startsWith(claim.fhirType() + "/")).toList();
       return new Observation.Relation(
-          "version", prefix, null, aliases, null, replacementRevision, null, kept);
+          "version", prefix, null, aliases, null, replacementRevision, null, priors);
     }
     return new Observation.Relation(
         "version",
@@ -297,6 +296,12 @@ final class ClaimResources {
               computeDigest(Objects.toString(identifier.getSystem(), ""))
                   + "|"
                   + computeDigest(identifier.getValue()));
+      // The fullUrl of an entry of another import, which is often that resource's id.
+      case Reference reference
+          when Objects.toString(reference.getReference(), "").startsWith(UUID_PREFIX) ->
+          Stream.of(
+              defaultType + "/" + reference.getReference().substring(UUID_PREFIX.length()) + "/",
+              computeDigest(UUID_PREFIX) + "|" + computeDigest(reference.getReference()));
       case Reference reference when reference.getReferenceElement().hasIdPart() ->
           Stream.of(
               Objects.requireNonNullElse(

@@ -9,6 +9,7 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Details;
 import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
@@ -28,6 +29,7 @@ import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Condition;
 import org.hl7.fhir.r4.model.DateTimeType;
+import org.hl7.fhir.r4.model.DiagnosticReport;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.IntegerType;
 import org.hl7.fhir.r4.model.Observation.ObservationComponentComponent;
@@ -98,6 +100,32 @@ final class ClinicalResources {
       }
       facts.addFact(fact);
     }
+  }
+
+  /** States that the test of {@code report} has a result, which the ledger cannot read. */
+  static void translateDocumentReport(DiagnosticReport report, Translation translation) {
+    var facts = new ResourceFacts(report, report.getSubject(), translation);
+    String status = requireStatus(report.getStatusElement().getValueAsString());
+    if (References.WITHDRAWN_STATUSES.contains(status)) {
+      facts.addRetraction("");
+      return;
+    }
+    Stage stage =
+        switch (status) {
+          case "registered", "partial", "preliminary" -> Stage.PROVISIONAL;
+          case "amended", "corrected", "appended" -> Stage.AMENDED;
+          default -> Stage.CURRENT;
+        };
+    facts.addFact(
+        facts
+            .startFact("lab", stage, facts.getNamedCoding(report.getCode()), "")
+            .value(Details.DOCUMENT_VALUE, null)
+            .details(Details.joinParts(Stream.ofNullable(report.getConclusion()), List.of()))
+            .validFrom(
+                getTime(
+                    "effective[x] or issued",
+                    getEventTime(report.getEffective()),
+                    report.getIssuedElement())));
   }
 
   /**

@@ -97,6 +97,7 @@ public final class FhirReader implements FeedReader {
                 || line.contains("\"fullUrl\"")
                 || line.contains("\"Patient\"")
                 || References.WITHDRAWN_STATUSES.stream().anyMatch(line::contains)
+                || line.contains("\"security\"")
                 || line.contains("HTEST"),
         (line, entry, bundleIds) -> {
           references.addEntry(entry, bundleIds);
@@ -345,6 +346,7 @@ public final class FhirReader implements FeedReader {
   }
 
   private void addLabels(JsonNode bundle, String bundleId) {
+    references.addBundleLabels(bundle, bundleId);
     if (bundle.path("meta").findValuesAsText("code").contains("HTEST")) {
       references.addTestBundle(bundleId);
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.IdType;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +41,13 @@ public final class References {
   private static final String IDENTIFIER_PREFIX = "Identifier ";
   private static final String WITHDRAWN_PREFIX = "Withdrawn ";
   private static final String RELATIVE_PREFIX = "RelatedPerson ";
+  private static final String CLAIM_PREFIX = "Claim ";
+  private static final String LABELS_PREFIX = "Labels ";
 
   private static final Set<String> MEDICATION_FIELDS =
       Set.of("code", "status", "ingredient", "modifierExtension");
 
+  private static final Set<String> CLAIM_TYPES = Set.of("Claim", "ExplanationOfBenefit");
   private static final String CONTAINED_ID = "referenced-medication";
 
   private static final String TEST_LABEL = "HTEST";
@@ -59,6 +63,9 @@ public final class References {
 
   /** The base URLs of all of the import's files. */
   private final Set<String> knownBaseUrls;
+
+  /** Whether a bundle or a patient of the import has security labels. */
+  private final AtomicBoolean hasLabels;
 
   public References() {
     this(PatientIdentifiers.NONE);
@@ -84,6 +91,7 @@ public final class References {
         medicationUses,
         List.of(IMPORT_SCOPE),
         new HashSet<>(),
+        new AtomicBoolean(),
         new Downloads(),
         identifiers);
   }
@@ -93,6 +101,7 @@ public final class References {
       Map<String, String> medicationUses,
       List<String> fileScopes,
       Set<String> knownBaseUrls,
+      AtomicBoolean hasLabels,
       Downloads downloads,
       PatientIdentifiers identifiers) {
     this.identifiers = identifiers;
@@ -101,6 +110,7 @@ public final class References {
     this.medicationUses = medicationUses;
     this.fileScopes = fileScopes;
     this.knownBaseUrls = knownBaseUrls;
+    this.hasLabels = hasLabels;
   }
 
   /** Returns the view of one file. The ids are unique in the import and have no spaces. */
@@ -110,6 +120,7 @@ public final class References {
         medicationUses,
         List.of(fileId, exportId, IMPORT_SCOPE),
         knownBaseUrls,
+        hasLabels,
         downloads,
         identifiers);
   }
@@ -183,6 +194,11 @@ public final class References {
     } else if (!type.equals("Patient")) {
       if (type.equals("RelatedPerson")) {
         markUrl(RELATIVE_PREFIX, fullUrl, bundleIds);
+      } else if (CLAIM_TYPES.contains(type) && !fullUrl.isEmpty() && !fullUrl.startsWith("http")) {
+        putTarget(
+            listUrlScopes(fullUrl, bundleIds),
+            CLAIM_PREFIX + fullUrl,
+            new ReferenceTarget(false, 0, type + "/" + id));
       } else if (type.equals("Observation")
           && WITHDRAWN_STATUSES.contains(resource.path("status").asText())) {
         markUrl(WITHDRAWN_PREFIX, fullUrl, bundleIds);
@@ -191,15 +207,56 @@ public final class References {
       return;
     } else if (!id.isEmpty() && !isTestData(bundleIds)) {
       addIdentifiers(resource, id, listScopes(bundleIds));
+      addLabels(resource, listScopes(bundleIds), "Patient/" + id);
     }
     if (!fullUrl.isEmpty() && !fullUrl.equals(formatUrl(getServer(entry), "Medication", id))) {
-      // Any other URL, such as resource:0, has a meaning only in its bundle.
-      boolean isUniversal = fullUrl.startsWith("urn:") || fullUrl.startsWith("http");
-      List<String> scopes = listScopes(bundleIds);
       putTarget(
-          isUniversal ? scopes : scopes.subList(0, 1),
+          listUrlScopes(fullUrl, bundleIds),
           type.equals("Patient") ? PATIENT_PREFIX + fullUrl : fullUrl,
           new ReferenceTarget(false, 0, value));
+    }
+  }
+
+  /** Any other URL than these, such as resource:0, has a meaning only in its bundle. */
+  private List<String> listUrlScopes(String fullUrl, List<String> bundleIds) {
+    List<String> scopes = listScopes(bundleIds);
+    return fullUrl.startsWith("urn:") || fullUrl.startsWith("http") ? scopes : scopes.subList(0, 1);
+  }
+
+  /** The security labels of {@code bundle} cover its entries. */
+  void addBundleLabels(JsonNode bundle, String bundleId) {
+    addLabels(bundle, listScopes(List.of(bundleId)).subList(0, 1), "");
+  }
+
+  private void addLabels(JsonNode resource, List<String> scopes, String url) {
+    ArrayNode codings = MetaLabels.selectCodings(resource);
+    if (!codings.isEmpty()) {
+      hasLabels.set(true);
+      // Of two versions with different labels, neither makes a reference ambiguous.
+      scopes.forEach(scope ->
+          targets.put(
+              formatKey(scope, LABELS_PREFIX + url),
+              new ReferenceTarget(false, 0, codings.toString()).format()));
+    }
+  }
+
+  /** Copies the labels of its bundles and of its patient to {@code resource}. */
+  private void inheritLabels(ObjectNode resource, List<String> scopes) {
+    String patient = "Patient/" + ResourceTranslator.Outline.of(resource).patientId();
+    for (String scope : scopes) {
+      for (String url : List.of("", patient)) {
+        String target = targets.get(formatKey(scope, LABELS_PREFIX + url));
+        if (target != null) {
+          MetaLabels.addCodings(resource, parseJson(ReferenceTarget.parse(target).value()));
+        }
+      }
+    }
+  }
+
+  private void resolveClaim(JsonNode reference, List<String> scopes) {
+    Match match = findMatch(scopes, List.of(CLAIM_PREFIX + reference.path("reference").asText()));
+    if (match != null && reference instanceof ObjectNode object) {
+      object.put("reference", match.target().value());
     }
   }
 
@@ -270,6 +327,21 @@ public final class References {
     }
     if (resource.has("medicationReference") || resource.has("medicationCodeableConcept")) {
       resolveMedication(resource, server, scopes);
+    }
+    if (resource.has("related")) {
+      resource.path("related").forEach(related -> resolveClaim(related.path("claim"), scopes));
+    }
+    // A UUID that is the claim's id needs no resolution, and a quarantine item keeps its id.
+    if (resource.path("claim") instanceof ObjectNode claim) {
+      ObjectNode resolved = claim.deepCopy();
+      resolveClaim(resolved, scopes);
+      if (!getUrlId(resolved.path("reference").asText())
+          .equals(getUrlId(claim.path("reference").asText()))) {
+        resource.set("claim", resolved);
+      }
+    }
+    if (hasLabels.get()) {
+      inheritLabels(resource, scopes);
     }
   }
 

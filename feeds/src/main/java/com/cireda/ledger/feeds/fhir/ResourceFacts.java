@@ -199,6 +199,9 @@ final class ResourceFacts {
   void addFact(Observation.Builder fact) {
     Observation row = fact.namespace(translation.getNamespace()).relation(relation).build();
     relation = null;
+    if (row.status() == null && resource.getMeta().hasSecurity()) {
+      fact.securityLabels(MetaLabels.listLabels(resource));
+    }
     if (origin.isPosted() && row.prefix() == null) {
       boolean isChange = row.revision() % 4 >= Stage.AMENDED.rank;
       fact.instance(

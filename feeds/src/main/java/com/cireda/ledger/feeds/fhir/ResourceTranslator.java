@@ -22,6 +22,7 @@ import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.Claim;
 import org.hl7.fhir.r4.model.Condition;
+import org.hl7.fhir.r4.model.DiagnosticReport;
 import org.hl7.fhir.r4.model.DomainResource;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.ExplanationOfBenefit;
@@ -61,6 +62,13 @@ final class ResourceTranslator {
           bindTranslator(Claim.class, ClaimResources::translateClaim),
           bindTranslator(ExplanationOfBenefit.class, ClaimResources::translateClaim));
 
+  private static final Translator DOCUMENT_TRANSLATOR =
+      bindTranslator(DiagnosticReport.class, ClinicalResources::translateDocumentReport).getValue();
+
+  /** From HL7 table 0074 and LOINC. */
+  private static final Set<String> LABORATORY_CATEGORIES =
+      Set.of("LAB", "CH", "HM", "MB", "LP29693-6");
+
   /** The observation types that a resource of each clinical type may state. */
   private static final Map<String, List<String>> FACT_TYPES =
       Map.ofEntries(
@@ -82,12 +90,22 @@ final class ResourceTranslator {
       Set.of("Patient", "Encounter", "MedicationRequest", "Claim", "ExplanationOfBenefit");
 
   /** What a quarantine item needs, read without HAPI because the resource may be invalid. */
-  record Outline(String type, @Nullable String patientId, List<String> factTypes) {
+  record Outline(
+      String type, @Nullable String patientId, List<String> factTypes, boolean isDocument) {
     /** Its results have statuses of their own, which the source may not have changed. */
     private static boolean isWithdrawnReport(JsonNode resource) {
       return resource.path("resourceType").asText().equals("DiagnosticReport")
           && References.WITHDRAWN_STATUSES.contains(resource.path("status").asText())
           && !resource.path("result").isEmpty();
+    }
+
+    /** Whether a laboratory's report has its results only as a document or a conclusion. */
+    private static boolean isDocumentReport(JsonNode resource) {
+      return resource.path("resourceType").asText().equals("DiagnosticReport")
+          && resource.path("result").isEmpty()
+          && (resource.has("presentedForm") || resource.has("conclusion"))
+          && resource.path("category").findValuesAsText("code").stream()
+              .anyMatch(LABORATORY_CATEGORIES::contains);
     }
 
     static Outline of(JsonNode resource) {
@@ -105,7 +123,7 @@ final class ResourceTranslator {
           "Patient".equals(patient.getResourceType()) && patient.hasIdPart()
               ? patient.getIdPart()
               : null,
-          isWithdrawnReport(resource)
+          isWithdrawnReport(resource) || isDocumentReport(resource)
               ? List.of("lab", "vital")
               : FACT_TYPES.containsKey(type)
                   ? FACT_TYPES.get(type)
@@ -115,7 +133,8 @@ final class ResourceTranslator {
                       .map(contained -> contained.path("resourceType").asText())
                       .filter(contained -> !contained.equals("Patient"))
                       .flatMap(contained -> FACT_TYPES.getOrDefault(contained, List.of()).stream())
-                      .toList());
+                      .toList(),
+          isDocumentReport(resource));
     }
   }
 
@@ -146,10 +165,10 @@ final class ResourceTranslator {
               : "resourceType '" + type + "' is not in FHIR R4");
     }
     try {
-      if (TRANSLATORS.containsKey(type)) {
-        TRANSLATORS
-            .get(type)
-            .translate(json, new ResourceFacts.Origin(exportedAt, isPosted, zone), translation);
+      Translator translator = outline.isDocument() ? DOCUMENT_TRANSLATOR : TRANSLATORS.get(type);
+      if (translator != null) {
+        translator.translate(
+            json, new ResourceFacts.Origin(exportedAt, isPosted, zone), translation);
       } else if (type.equals("Bundle")) {
         // A bundle gets here without entries; parsing tells an empty one from a malformed one.
         CONTEXT.newJsonParser().parseResource(json);
@@ -177,7 +196,8 @@ final class ResourceTranslator {
           "the entry has neither a resource nor a DELETE request for TYPE/ID");
     }
     String type = id.getResourceType();
-    if (!TRANSLATORS.containsKey(type) || type.equals("Patient")) {
+    boolean mayBeDocument = type.equals("DiagnosticReport") && !claimsSource;
+    if (!(TRANSLATORS.containsKey(type) || mayBeDocument) || type.equals("Patient")) {
       translation.addUnsupported(type + " (deleted)");
       return;
     }

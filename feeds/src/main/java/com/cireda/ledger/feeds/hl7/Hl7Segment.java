@@ -99,6 +99,12 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
     return value;
   }
 
+  Optional<Coding> findCoding(int field) {
+    return (getText(field) + getText(field, 2) + getText(field, 4)).isEmpty()
+        ? Optional.empty()
+        : Optional.of(getCoding(field));
+  }
+
   Coding getCoding(int field) {
     return getCoding(field, "", "");
   }

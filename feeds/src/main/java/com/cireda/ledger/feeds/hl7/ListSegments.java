@@ -4,6 +4,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
+import com.cireda.ledger.feeds.Translation;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -95,7 +96,7 @@ final class ListSegments {
         listId
             + scope
             + context.translation.chooseReading(
-                coding.code(), segment.getFormerCode(3, coding.code()));
+                coding.code(), Translation.Release.V0_1, segment.getFormerCode(3, coding.code()));
     boolean isDeleted = actionCode.equals("D") || clinicalStatus.equals("E");
     boolean isEnded = isDeleted || clinicalStatus.equals("I");
     if (isAllergy

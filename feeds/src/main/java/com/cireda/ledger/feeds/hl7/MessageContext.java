@@ -34,6 +34,7 @@ final class MessageContext {
   private final @Nullable ZoneId zone;
   private final Map<String, Hl7Segment> latestByName = new HashMap<>();
   private final List<Hl7Segment> orderSegments = new ArrayList<>();
+  private List<String> securityLabels = List.of();
 
   MessageContext(@Nullable ZoneId zone, Translation translation) {
     this.zone = zone;
@@ -58,6 +59,11 @@ final class MessageContext {
       orderSegments.clear();
     }
     orderSegments.add(segment);
+  }
+
+  /** Sets the labels of the facts that follow. */
+  void setSecurityLabels(List<String> securityLabels) {
+    this.securityLabels = securityLabels;
   }
 
   boolean hasSegment(String name) {
@@ -256,7 +262,10 @@ final class MessageContext {
 
   private void addOrderedFact(Observation.Builder fact, Observation.Order order) {
     translation.addObservation(
-        fact.order(order).build().withEarlierReading(new Observation.EarlierReading(null, null)));
+        fact.order(order)
+            .securityLabels(securityLabels)
+            .build()
+            .withEarlierReading(new Observation.EarlierReading(null, null)));
   }
 
   /** Returns the segments from the current order's ORC up to the current segment. */

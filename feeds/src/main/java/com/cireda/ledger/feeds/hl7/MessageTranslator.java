@@ -2,9 +2,11 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.SecurityLabels;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class MessageTranslator {
   /** The message types that are read, each with the segment that it must have. */
   private static final Map<String, String> REQUIRED_SEGMENTS =
-      Map.of("ADT", "PID", "ORU", "OBR", "OUL", "OBR", "RDS", "RXD", "RDE", "ORC");
+      Map.of(
+          "ADT", "PID", "ORU", "OBR", "OUL", "OBR", "RDS", "RXD", "RDE", "ORC", "OMP", "ORC", "ORM",
+          "ORC");
 
   private static final Pattern MESSAGE_TYPE = Pattern.compile("[A-Z]\\w\\w");
 
@@ -137,7 +141,7 @@ final class MessageTranslator {
   /** Release 0.1.0 ignored the offset of MSH-7. */
   private List<Hl7Segment> chooseZone(List<Hl7Segment> segments, Translation translation) {
     boolean usesOwnZone = sourceZone != null && !sourceZone.equals(segments.getFirst().zone());
-    return usesOwnZone && translation.chooseReading(false, true)
+    return usesOwnZone && translation.chooseReading(false, Translation.Release.V0_1, true)
         ? segments.stream()
             .map(segment -> new Hl7Segment(segment.name(), segment.segment(), sourceZone))
             .toList()
@@ -206,6 +210,8 @@ final class MessageTranslator {
       String type, List<Hl7Segment> segments, MessageContext context) {
     var results =
         new ResultSegments(context, type.equals("ORU") || type.equals("OUL") ? "lab" : "vital");
+    List<String> messageLabels = ConfidentialityFields.listSharedLabels(segments);
+    List<String> patientLabels = List.of();
     for (int index = 0; index < segments.size(); index++) {
       Hl7Segment segment = segments.get(index);
       List<Hl7Segment> following = segments.subList(index + 1, segments.size());
@@ -214,6 +220,17 @@ final class MessageTranslator {
         // Nothing may be loaded for a patient who cannot be checked.
         IdentitySegments.translatePatient(segment, context);
       }
+      if (segment.name().equals("PID")) {
+        patientLabels = ConfidentialityFields.listSharedLabels(following);
+        results.startPatient(following);
+      }
+      context.setSecurityLabels(
+          SecurityLabels.selectLabels(
+              Streams.concat(
+                  messageLabels.stream(),
+                  patientLabels.stream(),
+                  ConfidentialityFields.streamLabels(context.getSegment("ORC")),
+                  ConfidentialityFields.streamLabels(segment))));
       context.translation.setPartTypes(
           segment.name().equals("PV1")
               ? VISIT_TYPES
@@ -222,11 +239,20 @@ final class MessageTranslator {
           "segment " + (index + 1),
           () -> {
             switch (segment.name()) {
-              case "OBR" -> results.translateOrder(segment, following);
-              case "OBX" -> results.translateResult(segment, following);
+              case "OBR", "OBX" -> {
+                if (type.equals("ORM") && context.hasSegment("OBR")) {
+                  // The request of a test, and the answers that its laboratory asks for.
+                  context.translation.addUnsupported("ORM for a test");
+                } else if (segment.name().equals("OBR")) {
+                  results.translateOrder(segment, following);
+                } else {
+                  results.translateResult(segment, following);
+                }
+              }
+              case "SPM" -> results.startSpecimen(following);
               case "RXD" -> PharmacySegments.translateDispense(segment, following, context);
               case "ORC" -> {
-                if (type.equals("RDE")) {
+                if (PharmacySegments.isDrugOrder(type, following)) {
                   PharmacySegments.translateOrder(segment, following, context);
                 }
               }

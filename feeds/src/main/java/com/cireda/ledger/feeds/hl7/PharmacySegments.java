@@ -22,7 +22,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates medication orders and fills. */
 final class PharmacySegments {
+  private static final Set<String> ORDER_MESSAGE_TYPES = Set.of("RDE", "OMP", "ORM");
+
+  private static final Set<String> CHANGE_CODES = Set.of("XO", "XX", "XR");
+
+  /** The details of an order for a test, a diet or a supply. */
+  private static final Set<String> OTHER_ORDER_SEGMENTS = Set.of("OBR", "ODS", "ODT", "RQD", "RQ1");
+
   private PharmacySegments() {}
+
+  /** An ORM may order anything. Its ORC alone can only end an order, which may be a drug's. */
+  static boolean isDrugOrder(String messageType, List<Hl7Segment> following) {
+    return ORDER_MESSAGE_TYPES.contains(messageType)
+        && !(messageType.equals("ORM")
+            && listGroup(following).stream()
+                .anyMatch(segment -> OTHER_ORDER_SEGMENTS.contains(segment.name())));
+  }
 
   /**
    * The order's control code and status are in ORC, and its drug in the RXE or RXO that follows.
@@ -114,6 +129,10 @@ final class PharmacySegments {
           .details(SegmentDetails.formatDrug(Stream.empty(), listGroup(following)))
           .prescriber(Directions.joinName(Stream.of(order.getText(12, 3), order.getText(12, 2))));
       boolean isIndefinite = Timings.isIndefinite(listGroup(following));
+      if (isIndefinite && control == OrderControl.ACTIVE && changesEnd(order, following)) {
+        context.translation.addError(
+            "the change states an end, but the pharmacy's timing is INDEF, so the order is loaded without an end; if it ends, send it without INDEF");
+      }
       boolean statesEnd =
           setPeriod(
               fact,
@@ -149,6 +168,14 @@ final class PharmacySegments {
             null,
             transactionTime.isEmpty() ? null : transactionTime,
             supplyDays));
+  }
+
+  /** Whether {@code order} is a change in which the prescriber's timing has an end date. */
+  private static boolean changesEnd(Hl7Segment order, List<Hl7Segment> following) {
+    List<Hl7Segment> requested =
+        listGroup(following).stream().takeWhile(segment -> !segment.name().equals("RXE")).toList();
+    return CHANGE_CODES.contains(order.getCode(1))
+        && Timings.readCourses(order, requested).stream().anyMatch(Course::hasStatedEnd);
   }
 
   /** An unreadable timing names no course, and does not prevent the cancellation. */
@@ -247,11 +274,13 @@ final class PharmacySegments {
 
   /** Refuses a drug segment that no order or fill reads. */
   static void checkPosition(Hl7Segment segment, String messageType, MessageContext context) {
-    if (!messageType.equals("RDS") && !(messageType.equals("RDE") && context.hasSegment("ORC"))) {
+    if (!messageType.equals("RDS")
+        && !(ORDER_MESSAGE_TYPES.contains(messageType) && context.hasSegment("ORC"))) {
       throw new InvalidRecordException(
-          segment.name() + " is read only in an RDS message or after the ORC of an RDE message");
+          segment.name()
+              + " is read only in an RDS message or after the ORC of an RDE, OMP or ORM message");
     }
-    if (messageType.equals("RDE")
+    if (!messageType.equals("RDS")
         && !segment.name().equals("RXC")
         && context.listOrderSegments().stream()
             .filter(other -> other.name().equals(segment.name()))
@@ -333,7 +362,7 @@ final class PharmacySegments {
               + amount
               + ", which may reverse all or part of a fill; send a reversal with ORC-1 CA");
     }
-    int rank = Set.of("XO", "XX", "XR").contains(order.getCode(1)) ? 1 : 0;
+    int rank = CHANGE_CODES.contains(order.getCode(1)) ? 1 : 0;
     long revision = context.toRevision(0, revisedAt, rank);
     List<Hl7Segment> ordered =
         context.listOrderSegments().stream()

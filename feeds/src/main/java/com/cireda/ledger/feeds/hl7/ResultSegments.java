@@ -10,10 +10,12 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
 import com.cireda.ledger.feeds.Times;
+import com.cireda.ledger.feeds.Translation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -46,7 +48,8 @@ final class ResultSegments {
       Pattern.compile(
           "(?i)UNK(NOWN)?|OTH(ER)?|NI|N/A|NONE|MISC|UN(CODED|MAPPED)|0+|9{4,}|X{2,}|[-?]+");
 
-  private static final Pattern EXPONENT = Pattern.compile("\\d(/.*)?");
+  /** Encapsulated data, and a pointer to it. */
+  private static final Set<String> DOCUMENT_TYPES = Set.of("ED", "RP");
 
   /** A number whose text has further components, such as a flag, and no exponent. */
   private static final Pattern NUMBER_WITH_SUFFIX =
@@ -90,6 +93,17 @@ final class ResultSegments {
   /** The comments on the current order. */
   private List<Hl7Segment> orderComments = List.of();
 
+  /** The comments on the current patient, and on the specimen that precedes its orders. */
+  private List<Hl7Segment> patientComments = List.of();
+
+  private List<Hl7Segment> specimenComments = List.of();
+
+  /** The comments that cover the current order, without {@link #orderComments}. */
+  private List<Hl7Segment> outerComments = List.of();
+
+  /** OBX-3.1 of the current order's results that are not documents. */
+  private List<String> readableCodes = List.of();
+
   /** ORC-2 of the current order, or empty text. */
   private String controlPlacerNumber = "";
 
@@ -99,6 +113,17 @@ final class ResultSegments {
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
     this.factType = factType;
+  }
+
+  void startPatient(List<Hl7Segment> following) {
+    patientComments = SharedComments.streamOwnComments(following).toList();
+    specimenComments = List.of();
+  }
+
+  void startSpecimen(List<Hl7Segment> following) {
+    if (context.isSpecimenOriented()) {
+      specimenComments = SharedComments.streamOwnComments(following).toList();
+    }
   }
 
   /** A cancelled order may come without OBX segments. */
@@ -114,6 +139,12 @@ final class ResultSegments {
             .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
             .toList();
     results.forEach(result -> getTimes(result).add(result.getText(14)));
+    readableCodes =
+        results.stream()
+            .filter(result -> !isDocument(result))
+            .map(result -> result.getText(3))
+            .toList();
+    outerComments = listOuterComments(following);
     boolean isCancelledByControl =
         STATUSES_WITHOUT_RESULTS.contains(order.getCode(25))
             && control.filter(OrderControl::isCancellation).isPresent();
@@ -154,6 +185,25 @@ final class ResultSegments {
     }
   }
 
+  /** In OUL^R22 to R24 the ORC follows its OBR, and elsewhere the specimens do. */
+  private List<Hl7Segment> listOuterComments(List<Hl7Segment> following) {
+    Set<String> ends =
+        context.isSpecimenOriented() ? Set.of("OBR", "PID", "SPM") : Set.of("OBR", "PID", "ORC");
+    List<Hl7Segment> preceding =
+        context.isSpecimenOriented()
+            ? List.of()
+            : context.listOrderSegments().stream()
+                .takeWhile(segment -> !segment.name().equals("OBR"))
+                .toList();
+    return Streams.concat(
+            patientComments.stream(),
+            SharedComments.streamGroupComments(preceding),
+            SharedComments.streamOwnComments(following).skip(orderComments.size()),
+            SharedComments.streamGroupComments(
+                following.stream().takeWhile(segment -> !ends.contains(segment.name())).toList()))
+        .toList();
+  }
+
   /** Returns the ORC of the current OBR. A further OBR without one does not share it. */
   private Optional<Hl7Segment> findOrderControl(List<Hl7Segment> following) {
     Stream<Hl7Segment> neighbours =
@@ -168,8 +218,9 @@ final class ResultSegments {
 
   void translateResult(Hl7Segment result, List<Hl7Segment> following) {
     String valueType = result.getCode(2);
-    if (valueType.equals("ED") || valueType.equals("RP")) {
+    if (isDocument(result)) {
       context.translation.addUnsupported("OBX of type " + valueType);
+      translateDocument(result, following);
       return;
     }
     Coding coding = result.getCoding(3);
@@ -206,6 +257,7 @@ final class ResultSegments {
           Observation.builder(context.getPatientId(), recordId, revision)
               .status(status.equals("W") && !mayBeRepeated(result) ? "reassigned" : "retracted"),
           result,
+          coding,
           following,
           key);
       return;
@@ -226,7 +278,14 @@ final class ResultSegments {
     if (pending) {
       fact.qualifier(Qualifiers.PENDING);
     } else {
-      readValue(result, valueType).ifPresent(value -> value.applyTo(fact, readUnit(result)));
+      readValue(result, valueType)
+          .ifPresent(value ->
+              value.applyTo(
+                  fact,
+                  context.translation.chooseReading(
+                      ResultUnits.readUnit(result),
+                      Translation.Release.V0_5,
+                      ResultUnits.readCode(result))));
     }
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
@@ -238,11 +297,70 @@ final class ResultSegments {
     if (mayBeRepeated(result)) {
       fact.inherits("start");
     }
-    addResult(fact, result, following, key);
+    addResult(fact, result, coding, following, key);
+  }
+
+  private static boolean isDocument(Hl7Segment result) {
+    return DOCUMENT_TYPES.contains(result.getCode(2));
+  }
+
+  /**
+   * States that the test of a document has a result, which the ledger cannot read. Beside readable
+   * results, a document is a copy of them unless it has another LOINC code.
+   */
+  private void translateDocument(Hl7Segment document, List<Hl7Segment> following) {
+    Hl7Segment order = context.getSegment("OBR");
+    List<Coding> codings =
+        Stream.concat(
+                readableCodes.isEmpty() ? order.findCoding(4).stream() : Stream.empty(),
+                document.findCoding(3).stream()
+                    .filter(coding ->
+                        readableCodes.isEmpty()
+                            || (coding.system().equals(Coding.LOINC)
+                                && !readableCodes.contains(document.getText(3)))))
+            .toList();
+    String status = readStatus(document);
+    if (!context.hasSegment("OBR") || Set.of("I", "N", "O").contains(status)) {
+      return;
+    }
+    if (codings.isEmpty() && !readableCodes.isEmpty()) {
+      return;
+    }
+    Coding coding =
+        Coding.combineCodings(codings)
+            .orElseThrow(() -> new InvalidRecordException("OBX-3 and OBR-4 have no code"));
+    // The parts of one document are one fact, which never replaces a readable result.
+    String key = getOrderPrefix() + document.getText(3) + "/(document)";
+    if (occurrenceCounts.merge(context.getPatientId() + key + order.getText(7), 1, Integer::sum)
+        > 1) {
+      return;
+    }
+    long revision = getRevision(status);
+    Observation.Builder fact;
+    if (WITHDRAWAL_STATUSES.contains(status)) {
+      fact =
+          Observation.builder(context.getPatientId(), key, revision)
+              .status(status.equals("W") ? "reassigned" : "retracted");
+    } else {
+      fact =
+          coding
+              .startObservation(factType, context.getPatientId(), key, revision)
+              .validFrom(
+                  findObservationTime(document, following).orElseGet(context::getRecordedTime))
+              .value(Details.DOCUMENT_VALUE, null);
+      if (isUndatedFinal(status)) {
+        fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
+      }
+      addDetails(fact, document, following);
+    }
+    addResult(fact, document, coding, following, key);
   }
 
   /** In a corrected report, a test that was not sought has no result, whatever was sent before. */
   private String readStatus(Hl7Segment result) {
+    if (isDocument(result) && result.getText(11).isEmpty()) {
+      return "F";
+    }
     String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
     return status.equals("N") && context.getSegment("OBR").getCode(25).equals("C") ? "X" : status;
   }
@@ -277,7 +395,11 @@ final class ResultSegments {
 
   /** An order number may be used again, so its patient and time also identify a result. */
   private void addResult(
-      Observation.Builder fact, Hl7Segment result, List<Hl7Segment> following, String key) {
+      Observation.Builder fact,
+      Hl7Segment result,
+      Coding coding,
+      List<Hl7Segment> following,
+      String key) {
     Hl7Segment order = context.getSegment("OBR");
     String status = readStatus(result);
     if (mayBeRepeated(result)) {
@@ -314,7 +436,6 @@ final class ResultSegments {
                   status.equals("W") ? null : findPlacerNumber(order)));
       if (Set.of("C", "D", "W").contains(status)) {
         // The corrected result may have another panel, sub-id or first coding, or a filler number.
-        Coding coding = result.getCoding(3);
         fact.relation(
             Observation.Relation.ofChange(
                 getOrderNumber().isPlacerNumber()
@@ -454,15 +575,6 @@ final class ResultSegments {
     throw new InvalidRecordException("OBR-3 and OBR-2 (order number) are blank");
   }
 
-  /** The unescaped caret of an exponent, as in m^2, splits the unit into two components. */
-  private String readUnit(Hl7Segment result) {
-    String code = result.getText(6);
-    String text = result.getText(6, 2);
-    return !code.isEmpty() && EXPONENT.matcher(text).matches() && result.getText(6, 3).isEmpty()
-        ? code + "^" + text
-        : MessageContext.getFirstNonEmpty(code, text);
-  }
-
   private String formatResultKey(Hl7Segment result, Coding coding) {
     String prefix =
         context.hasSegment("OBR")
@@ -502,7 +614,8 @@ final class ResultSegments {
                 + (value.value() instanceof BigDecimal number
                     ? number.stripTrailingZeros().toPlainString()
                     : value.value()))
-        .map(text -> Hashing.murmur3_128().hashUnencodedChars(text + '\n' + readUnit(result)))
+        .map(text ->
+            Hashing.murmur3_128().hashUnencodedChars(text + '\n' + ResultUnits.readCode(result)))
         .map(hash -> Long.toHexString(hash.asLong()))
         .orElse("");
   }
@@ -563,7 +676,15 @@ final class ResultSegments {
                         && segment.getText(3).equals(result.getText(3))))
             .toList();
     List<Hl7Segment> sharedComments = context.hasSegment("OBR") ? orderComments : List.of();
+    List<Hl7Segment> furtherComments =
+        context.translation.chooseReading(
+            context.hasSegment("OBR")
+                ? Stream.concat(outerComments.stream(), specimenComments.stream()).toList()
+                : List.of(),
+            Translation.Release.V0_5,
+            List.of());
     if (Hemolysis.isReported(SegmentDetails.listCommentsWithoutCodes(comments))
+        || Hemolysis.isReported(SegmentDetails.listCommentsWithoutCodes(furtherComments))
         || Hemolysis.isReported(SegmentDetails.listCommentsWithoutCodes(sharedComments))
         || streamSpecimens(following)
             .flatMap(specimen -> specimen.streamRepetitions(24))
@@ -586,7 +707,8 @@ final class ResultSegments {
                     .map(condition -> addLabel("Specimen", condition))),
             List.of(
                 SegmentDetails.listComments(comments.stream()),
-                SegmentDetails.listComments(sharedComments.stream()))));
+                SegmentDetails.listComments(sharedComments.stream()),
+                SegmentDetails.listComments(furtherComments.stream()))));
   }
 
   /**

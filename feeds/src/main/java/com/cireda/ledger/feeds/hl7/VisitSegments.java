@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
+import com.cireda.ledger.feeds.Translation;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class VisitSegments {
 
   /** A pre-admission and a pending admission. */
   private static final Set<String> PLAN_EVENTS = Set.of("A05", "A14");
+
+  /** A move to another bed or to outpatient care, which only a patient who has arrived can make. */
+  private static final Set<String> TRANSFER_EVENTS = Set.of("A02", "A07");
 
   private VisitSegments() {}
 
@@ -107,7 +111,15 @@ final class VisitSegments {
     boolean statesDisposition =
         disposition.isPresent() || !visit.getText(36).isEmpty() || visit.isNull(36);
     String action = reopens ? "reopen" : isAdmission ? "start" : isMention ? "mention" : "change";
-    context.addEvent(fact, new Observation.Event("visit", action, null, null, !statesDisposition));
+    Boolean hasBegun =
+        context.translation.chooseReading(
+            action.equals("change") && TRANSFER_EVENTS.contains(event) ? Boolean.TRUE : null,
+            Translation.Release.V0_5,
+            null);
+    context.addEvent(
+        fact,
+        new Observation.Event(
+            "visit", action, null, null, !statesDisposition, null, null, hasBegun));
   }
 
   private static void addPlan(Hl7Segment visit, MessageContext context) {

@@ -50,7 +50,9 @@ final class FileDeliveries {
                 options.mapping(),
                 options.dateFormat(),
                 options.fhirBase())
-            .toString();
+            .toString()
+            // Release 0.5.0 stored digests of this text, which had no such setting.
+            .replaceAll(", securityLabels=(null|\\$securityLabels\\?)", "");
     dependencies.visitOutdated(
         plan.files().stream()
             .filter(FileDeliveries::isRecorded)

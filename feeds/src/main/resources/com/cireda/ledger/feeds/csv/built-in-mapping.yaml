@@ -30,6 +30,7 @@ layouts:
         directions: $directions?
         prescriber: $prescriber?
         details: $details?
+        securityLabels: $securityLabels?
 
   - name: rif-beneficiary
     patientId: $BENE_ID

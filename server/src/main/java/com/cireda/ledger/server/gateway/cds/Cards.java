@@ -169,6 +169,9 @@ final class Cards {
             fact.getQualifiersCount() == 0
                 ? ""
                 : "(" + String.join(", ", fact.getQualifiersList()) + ")",
+            fact.getSecurityLabelsCount() == 0
+                ? ""
+                : "(confidential: " + String.join(", ", fact.getSecurityLabelsList()) + ")",
             "(" + fact.getSourceId() + ", " + date + ")")
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));

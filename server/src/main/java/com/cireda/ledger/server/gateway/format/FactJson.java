@@ -15,6 +15,7 @@ import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** Reads an observation and writes it back as a fact. */
@@ -22,6 +23,7 @@ public final class FactJson {
   static final int MAX_RECORD_ID_BYTES = 256;
   private static final int MAX_CODE_BYTES = 256;
   private static final int MAX_QUALIFIER_COUNT = 32;
+  private static final int MAX_SECURITY_LABEL_COUNT = 32;
   private static final int MAX_OTHER_CODING_COUNT = 32;
   private static final int MAX_DAYS_SUPPLY = 36_500;
   private static final EnumNames<Fact.Status> STATUSES =
@@ -147,6 +149,12 @@ public final class FactJson {
           reader.readArray(
               MAX_QUALIFIER_COUNT,
               () -> fact.addQualifiers(Texts.checkIdentifier(reader.getString())));
+      case "securityLabels" -> {
+        var labels = new TreeSet<String>();
+        reader.readArray(
+            MAX_SECURITY_LABEL_COUNT, () -> labels.add(Texts.checkIdentifier(reader.getString())));
+        fact.addAllSecurityLabels(labels);
+      }
       default -> throw InvalidValueException.ofUnknownField();
     }
   }
@@ -167,14 +175,22 @@ public final class FactJson {
 
   private static FormerReading readFormerReading(JsonReader reader, ZoneId zone)
       throws IOException {
-    Fact.Builder former = Fact.newBuilder();
+    return FormerReading.newBuilder()
+        .setDigest(FormerReadings.computeDigest(readEarlierRow(reader, zone)))
+        .build();
+  }
+
+  /** Reads the row that an earlier release derived, which cannot have such a row itself. */
+  static Fact readEarlierRow(JsonReader reader, ZoneId zone) throws IOException {
+    Fact.Builder row = Fact.newBuilder();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
-      readField(reader, field, former, zone);
+      if (field.equals("earlierReading")) {
+        throw InvalidValueException.ofUnknownField();
+      }
+      readField(reader, field, row, zone);
     }
-    return FormerReading.newBuilder()
-        .setDigest(FormerReadings.computeDigest(former.build()))
-        .build();
+    return row.build();
   }
 
   private static Coding readCoding(JsonReader reader) throws IOException {
@@ -256,6 +272,9 @@ public final class FactJson {
     json.putIfNotEmpty("directions", fact.getDirections());
     json.putIfNotEmpty("prescriber", fact.getPrescriber());
     json.putIfNotEmpty("details", fact.getDetails());
+    if (fact.getSecurityLabelsCount() > 0) {
+      json.putStrings("securityLabels", fact.getSecurityLabelsList());
+    }
     json.putIfNotEmpty("author", fact.getAuthor());
   }
 

@@ -155,6 +155,7 @@ final class FilingJson {
         case "supplyDays" -> event.setSupplyDays((int) reader.getLong(0, MAX_SUPPLY_DAYS));
         case "sender" -> event.setSender(Texts.checkNote(reader.getString()));
         case "inheritsQualifiers" -> event.setInheritsQualifiers(reader.getBoolean());
+        case "hasBegun" -> event.setHasBegun(reader.getBoolean());
         default -> throw InvalidValueException.ofUnknownField();
       }
     }
@@ -222,6 +223,7 @@ final class FilingJson {
       switch (field) {
         case "recordId" -> reading.setRecordId(readRecordId(reader));
         case "validFrom" -> reading.setValidFrom(readStart(reader, zone));
+        case "row" -> reading.setRow(FactJson.readEarlierRow(reader, zone));
         case "revision" -> reading.setRevision(reader.getLong(0, Long.MAX_VALUE));
         default -> throw InvalidValueException.ofUnknownField();
       }

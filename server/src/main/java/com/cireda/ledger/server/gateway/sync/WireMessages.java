@@ -94,6 +94,7 @@ final class WireMessages {
     setIfNotEmpty(fact.getDetails(), wire::setDetails);
     setIfNotEmpty(fact.getAuthor(), wire::setAuthor);
     fact.getQualifiersList().forEach(wire::addQualifiers);
+    fact.getSecurityLabelsList().forEach(wire::addSecurityLabels);
     for (Coding coding : fact.getOtherCodingsList()) {
       Wire.Coding.Builder other =
           wire.addOtherCodingsBuilder().setSystem(coding.getSystem()).setCode(coding.getCode());
