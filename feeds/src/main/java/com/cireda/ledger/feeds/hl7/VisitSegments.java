@@ -113,7 +113,7 @@ final class VisitSegments {
     String action = reopens ? "reopen" : isAdmission ? "start" : isMention ? "mention" : "change";
     Boolean hasBegun =
         context.translation.chooseReading(
-            action.equals("change") && TRANSFER_EVENTS.contains(event) ? Boolean.TRUE : null,
+            (action.equals("change") && TRANSFER_EVENTS.contains(event)) ? Boolean.TRUE : null,
             Translation.Release.V0_5,
             null);
     context.addEvent(
