@@ -1,25 +1,18 @@
 package com.cireda.ledger.server.archive;
 
+import com.cireda.ledger.server.config.ArchiveUrls;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
 /** Named objects, each of which appears whole or not at all. Thread-safe. */
-public interface ObjectStore extends AutoCloseable {
+interface ObjectStore extends AutoCloseable {
   /** {@code url} is a directory's absolute path, or as {@link S3ObjectStore} describes. */
   static ObjectStore open(String url) {
-    return findDirectory(url)
+    return ArchiveUrls.findDirectory(url)
         .<ObjectStore>map(DirectoryObjectStore::new)
         .orElseGet(() -> new S3ObjectStore(URI.create(url)));
-  }
-
-  /** Returns nothing for the URL of a bucket. */
-  static Optional<Path> findDirectory(String url) {
-    return url.startsWith("s3://")
-        ? Optional.empty()
-        : Optional.of(url.startsWith("file:") ? Path.of(URI.create(url)) : Path.of(url));
   }
 
   /** Returns once the object is durable. */

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.server.archive.ObjectStore;
+import com.cireda.ledger.server.config.ArchiveUrls;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -47,7 +47,7 @@ public final class OutsideCopies {
     isArchiveOutside =
         url != null
             && !url.isEmpty()
-            && ObjectStore.findDirectory(url).map(this::isOutside).orElse(true);
+            && ArchiveUrls.findDirectory(url).map(this::isOutside).orElse(true);
   }
 
   /** Blocks while {@code backupDir} hangs. */

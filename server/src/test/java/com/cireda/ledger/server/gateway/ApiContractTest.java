@@ -341,8 +341,16 @@ class ApiContractTest {
         patient.labToken,
         "{'patients': [{'patientId': 'numbered', " + person + ", " + number + "}]}");
     node.post("/v1/members", ADMIN, "{'members': [{'memberId': 'rosa', " + number + "}]}");
-    assertThat(node.get("/v1/members/rosa/edits", ADMIN).getText("/edits/0/linked/0/matchedBy"))
-        .isEqualTo("socialSecurityNumber");
+    // An enrolment does not wait for a matcher that is 2 s behind.
+    new Polling(Duration.ofMillis(50), Duration.ofMinutes(1))
+        .waitUntil(
+            "the matcher has linked the patient by socialSecurityNumber",
+            () ->
+                node.get("/v1/members/rosa/edits", ADMIN)
+                    .json()
+                    .at("/edits/0/linked/0/matchedBy")
+                    .asText()
+                    .equals("socialSecurityNumber"));
   }
 
   private void checkPatients() {
