@@ -140,8 +140,6 @@ public enum EngineFeature {
   CHART_CHECKPOINTS(4),
   /** Facts are shown with the terminology's names of their codes. */
   CODE_NAMES(4),
-  /** A sync renews a held package instead of issuing an equal one. */
-  PACKAGE_RENEWAL(4),
   /** A split restores the records and disputes the findings of the merged period. */
   SPLIT_RESTORATION(4),
   /** The record directory keeps events as sent, and stores short entries. */
@@ -230,6 +228,8 @@ public enum EngineFeature {
   RULE_DEPENDENCIES(6),
   /** A finding is appended without a read, and causes an evaluation only if a rule reads it. */
   BLIND_FINDINGS(6),
+  /** A partition renews a package only if no fact, deadline or deferral has changed it. */
+  RENEWAL_WITHOUT_CHART(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

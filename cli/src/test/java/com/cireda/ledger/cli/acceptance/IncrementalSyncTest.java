@@ -182,7 +182,7 @@ class IncrementalSyncTest {
         .containsExactly(memberIds.get(1));
     Instant beforeReissue = getPayload(1).systemTime().minusNanos(1000);
     assertThat(Instant.parse(readRenewal(renewed, beforeReissue).path("systemTime").asText()))
-        .as("the last renewal before the sync's second entry")
+        .as("the last renewal before the package was issued again")
         .isEqualTo(renewed.systemTime());
 
     ledger.sendFacts("lab", ledger.createFacts("p2").createEgfr(2, 20));

@@ -599,7 +599,7 @@ final class FixtureWorkload {
     }
   }
 
-  /** The last sync is committed twice, because only the gateway sees that the name has changed. */
+  /** The last sync is committed twice, because it carries an unscheduled access. */
   private void renewPackages() {
     client.sendAsAdmin("PUT", "/v1/clinicians/doctor/access-limit", Map.of("maxCount", 250));
     Tablet tablet = client.createTablet("on-call");
@@ -617,6 +617,7 @@ final class FixtureWorkload {
                 null,
                 member.identifiers())));
     tablet.sync();
+    tablet.syncWithAccess(UNVISITED_IDS.getFirst(), "on call");
   }
 
   /** The rules that conclude from absence fire for "recovered" only after the silence. */

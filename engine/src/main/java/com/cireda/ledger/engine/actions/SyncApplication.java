@@ -90,7 +90,10 @@ public final class SyncApplication {
   private final List<FlatMemberSync> memberSyncs;
   private final ByteSpan deviceId;
   private final @Nullable DeviceSyncRecorder recorder;
-  private boolean lacksCitedEvent;
+  private final Renewal renewal;
+
+  /** Whether a step that may not read has lacked a cached value. */
+  private boolean needsRead;
 
   public SyncApplication(
       MemberStore store,
@@ -105,6 +108,7 @@ public final class SyncApplication {
     this.context = context;
     memberSyncs = slice.memberSyncs;
     deviceId = slice.deviceId;
+    renewal = new Renewal(store, slice, context);
     recorder =
         slice.deviceSync.getLength() == 0 ? null : new DeviceSyncRecorder(store, slice.deviceSync);
   }
@@ -127,7 +131,7 @@ public final class SyncApplication {
         return null; // It recurs in log order, so that all replicas report the same entry.
       }
     }
-    if (lacksCitedEvent || (recorder != null && !recorder.loadPrevious(false))) {
+    if (needsRead || (recorder != null && !recorder.loadPrevious(false))) {
       return null;
     }
     var rows = new ArrayList<byte[]>(outcomes.size() + 1);
@@ -273,11 +277,11 @@ public final class SyncApplication {
     }
     long issuedAt = PackageIds.parseSystemTime(sync.offeredPackageId());
     FlatEvent latest = head.latest();
-    return Renewal.isCurrent(
-        sync,
-        deviceId,
-        issuedAt == latest.systemTime() ? latest : findEvent(sync.memberKey(), issuedAt, mayRead),
-        latest);
+    FlatEvent offered =
+        issuedAt == latest.systemTime() ? latest : findEvent(sync.memberKey(), issuedAt, mayRead);
+    Renewal.Outcome outcome = renewal.checkOffer(sync, offered, latest, mayRead);
+    needsRead |= outcome == Renewal.Outcome.NEEDS_READ;
+    return outcome == Renewal.Outcome.CURRENT;
   }
 
   private Outcome decideMember(
@@ -338,7 +342,7 @@ public final class SyncApplication {
 
   private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
     FlatEvent cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
-    lacksCitedEvent |= cached == null;
+    needsRead |= cached == null;
     return cached == null && mayRead ? store.readEvent(memberKey, systemTime) : cached;
   }
 
@@ -358,6 +362,9 @@ public final class SyncApplication {
         new ByteSpan(outcome.event(), 0, outcome.headLength()),
         outcome.previous(),
         !replacesPackage);
+    if (outcome.issuesPackage()) {
+      heads.recordPackage(sync.memberKey(), context.systemTime());
+    }
     context
         .writer()
         .put(

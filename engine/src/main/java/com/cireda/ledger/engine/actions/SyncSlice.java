@@ -16,6 +16,7 @@ public final class SyncSlice {
   ByteSpan deviceId = ByteSpan.EMPTY;
   ByteSpan deviceSync = ByteSpan.EMPTY;
   public boolean reportsChartChanges;
+  long renewableUntil;
   private boolean hasOtherFields;
 
   public SyncSlice(byte[] slice) {
@@ -26,6 +27,7 @@ public final class SyncSlice {
             memberSyncs.add(FlatMemberSync.of(fields.getBytes()));
         case Slice.DEVICE_SYNC_FIELD_NUMBER -> deviceSync = fields.getBytes();
         case Slice.REPORTS_CHART_CHANGES_FIELD_NUMBER -> reportsChartChanges = true;
+        case Slice.RENEWABLE_UNTIL_FIELD_NUMBER -> renewableUntil = fields.getVarint();
         default -> hasOtherFields = true;
       }
     }

@@ -105,6 +105,7 @@ public final class SliceOutline {
             Slice.RECORDS_FIELD_NUMBER,
             Slice.AUDIT_FIELD_NUMBER,
             Slice.CHANGE_ID_FIELD_NUMBER,
+            Slice.RENEWABLE_UNTIL_FIELD_NUMBER,
             Slice.ROW_WRITES_FIELD_NUMBER,
             Slice.ACTION_SUMMARIES_FIELD_NUMBER,
             Slice.REPORTS_CHART_CHANGES_FIELD_NUMBER,

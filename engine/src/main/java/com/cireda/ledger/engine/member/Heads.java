@@ -5,6 +5,7 @@ import com.cireda.ledger.engine.storage.ByteCache;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.MemberEvent;
+import com.google.common.primitives.Longs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,14 @@ public final class Heads {
    */
   private final ByteCache cache;
 
+  /** By member: a system time that no append to its chart follows. */
+  private final ByteCache appendTimes;
+
   private final ChangeTimes changeTimes = new ChangeTimes();
 
   public Heads(long cacheBytes) {
     cache = new ByteCache(cacheBytes, 1);
+    appendTimes = new ByteCache(cacheBytes / 4, 1);
   }
 
   public @Nullable Head findHead(byte[] memberKey) {
@@ -87,6 +92,32 @@ public final class Heads {
     changeTimes.recordChange(holderKey, systemTime);
     if (becamePending) {
       cache.replaceFirstByte(holderKey, (byte) 1);
+    }
+    if (appendTimes.get(holderKey, false) != null) {
+      appendTimes.put(holderKey, Longs.toByteArray(systemTime));
+    }
+  }
+
+  /**
+   * Returns a system time that follows or equals every append of the decided slices to the member's
+   * chart, or {@link Long#MAX_VALUE}.
+   */
+  public synchronized long findLastAppendTime(byte[] memberKey) {
+    byte[] time = appendTimes.get(memberKey, true);
+    return time == null ? Long.MAX_VALUE : Longs.fromByteArray(time);
+  }
+
+  /** Bounds the append time of a member with a new package, so that its renewal needs no read. */
+  public synchronized void recordPackage(byte[] memberKey, long systemTime) {
+    if (findLastAppendTime(memberKey) == Long.MAX_VALUE) {
+      appendTimes.put(memberKey, Longs.toByteArray(systemTime));
+    }
+  }
+
+  /** Adds a time that was read after the commit of every slice up to {@code committedTime}. */
+  synchronized void addLoadedAppendTime(byte[] memberKey, long committedTime, long appendTime) {
+    if (changeTimes.getLastRecorded(memberKey) <= committedTime) {
+      appendTimes.put(memberKey, Longs.toByteArray(appendTime));
     }
   }
 

@@ -9,6 +9,7 @@ import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.engine.storage.Table;
+import com.cireda.ledger.engine.timeline.ChartHandle;
 import com.cireda.ledger.engine.writes.FeedKey;
 import com.cireda.ledger.engine.writes.WriteContext;
 import com.cireda.ledger.model.AppliedAction;
@@ -76,10 +77,13 @@ public final class MemberStore {
   }
 
   /**
-   * Caches the member's head and its recent packages. Every slice up to {@code committedTime} must
-   * be committed.
+   * Caches the member's head, recent packages and last append time. Every slice up to {@code
+   * committedTime} must be committed.
    */
   public void loadHead(byte[] memberKey, long committedTime) {
+    if (heads.findLastAppendTime(memberKey) == Long.MAX_VALUE) {
+      var _ = readLastAppendTime(memberKey, committedTime);
+    }
     if (heads.findHead(memberKey) != null) {
       return;
     }
@@ -96,6 +100,16 @@ public final class MemberStore {
         heads.addEarlierEvent(memberKey, event);
       }
     }
+  }
+
+  /**
+   * Returns and caches the system time of the last stored change of the member's chart, or zero.
+   * Every slice up to {@code committedTime} must be committed.
+   */
+  public long readLastAppendTime(byte[] memberKey, long committedTime) {
+    long appendTime = ChartHandle.open(reader, Keys.decodeId(memberKey)).findLastChangeTime();
+    heads.addLoadedAppendTime(memberKey, committedTime, appendTime);
+    return appendTime;
   }
 
   public @Nullable FlatEvent readEvent(byte[] memberKey, long systemTime) {

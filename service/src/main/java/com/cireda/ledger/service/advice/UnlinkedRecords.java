@@ -12,10 +12,10 @@ import java.util.List;
  * Presents a member's probable, unlinked patients as unknown records of every rule. They may be
  * other people, so a record shows none of their facts or demographics.
  */
-final class UnlinkedRecords {
+public final class UnlinkedRecords {
   private UnlinkedRecords() {}
 
-  static List<UnknownRecords.Item> listRecords(Snapshot snapshot, Member member) {
+  public static List<UnknownRecords.Item> listRecords(Snapshot snapshot, Member member) {
     Demographics person = member.getDemographics();
     if (!snapshot
             .catalog()

@@ -79,6 +79,7 @@ final class SyncAssembly {
   private final VersionReader versionReader;
   private final Explainer explainer;
   private final @Nullable PackageCharts charts;
+  private final @Nullable PackageInputs inputs;
   private final List<SyncPlan.PlannedMember> members;
   private final OptionalInt unavailableCount;
   private final long acknowledgedThrough;
@@ -104,6 +105,10 @@ final class SyncAssembly {
     visitsOmittedFrom = plan.getVisitsOmittedFrom();
     assignments = snapshot.getAssignments(deviceId);
     clinicianId = assignments.getClinicianId(snapshot.asOf());
+    inputs =
+        plan.getOffer().isIncremental()
+            ? new PackageInputs(snapshot, clinicianId, request.includeCharts())
+            : null;
     noticeReader = new NoticeReader(snapshot, deviceId, clinicianId, request);
     followsClinician = request.inbox().followsClinician();
     actions = isPartial ? List.of() : request.actions();
@@ -185,7 +190,8 @@ final class SyncAssembly {
     var planned = new PackageCharts(snapshot, rendered);
     for (SyncPlan.PlannedMember member : members) {
       List<byte[]> rows = pushedRows.get(member.partition());
-      if (Objects.requireNonNull(events.get(member.memberId())).hasPackage()) {
+      FlatEvent event = Objects.requireNonNull(events.get(member.memberId()));
+      if (event.hasPackage() && event.systemTime() == snapshot.asOf()) {
         planned.planChart(
             member.memberId(),
             rows == null
@@ -301,6 +307,9 @@ final class SyncAssembly {
           event.countHeadBytes() + (charts == null ? 0 : charts.countBytes(memberId, summary)))) {
         PackageView view =
             assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions());
+        if (inputs != null) {
+          view = view.withInputsDigest(inputs.computeDigest(view.advice().member()));
+        }
         packages.add(memberCharts == null ? view : memberCharts.addChart(view, summary));
       } else {
         long start = event.parsePackage().getVisits(0).getStart();

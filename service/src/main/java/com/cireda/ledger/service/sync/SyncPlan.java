@@ -152,10 +152,7 @@ final class SyncPlan {
             .addAllActionMemberIds(actionsByMember.keySet());
     record.setDiscardedTime(offer.discardedTime());
     record.setRelayed(isRelayed());
-    Map<String, String> offeredIds =
-        !snapshot.getEnvironment().isEnabled(EngineFeature.PACKAGE_RENEWAL)
-            ? Map.of()
-            : offer.packageIdsByMember();
+    var renewals = new RenewalFilter(snapshot, offer, clinicianId, request.includeCharts());
     if (request.statesCursor()) {
       record.setNoticesAfter(request.noticesAfter());
     }
@@ -177,18 +174,17 @@ final class SyncPlan {
           List<FlatAction> filed =
               Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
           List<Action> referred = referrals.get(memberId);
-          String offeredId =
-              filed.isEmpty() && referred.isEmpty() ? offeredIds.getOrDefault(memberId, "") : "";
-          if (!offeredId.isEmpty()) {
-            record.addOfferedMemberIds(memberId).addHeldPackageIds(offeredId);
+          RenewalFilter.Candidate offered =
+              filed.isEmpty() && referred.isEmpty() ? renewals.findCandidate(memberId) : null;
+          if (offered != null) {
+            record.addOfferedMemberIds(memberId).addHeldPackageIds(offered.packageId());
           }
-          members.add(
-              slices.addMember(memberId, members.size(), visits, filed, referred, offeredId));
+          members.add(slices.addMember(memberId, members.size(), visits, filed, referred, offered));
         });
     actionsByMember.forEach((memberId, filed) ->
         members.add(
             slices.addMember(
-                memberId, members.size(), List.of(), filed, referrals.get(memberId), "")));
+                memberId, members.size(), List.of(), filed, referrals.get(memberId), null)));
     Set<String> listedIds = Set.copyOf(record.getHeldPackageIdsList());
     for (HeldPackage held : request.held()) {
       if (!listedIds.contains(held.packageId())) {
@@ -291,6 +287,10 @@ final class SyncPlan {
 
   String getDeviceId() {
     return device.id();
+  }
+
+  RenewalOffer getOffer() {
+    return offer;
   }
 
   SyncService.Request getRequest() {

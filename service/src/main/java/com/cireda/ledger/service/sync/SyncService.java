@@ -2,6 +2,7 @@ package com.cireda.ledger.service.sync;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.engine.catalog.LostIntervals;
 import com.cireda.ledger.engine.catalog.Schedule;
 import com.cireda.ledger.engine.event.PackageIds;
@@ -22,6 +23,7 @@ import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.HeldPackage;
 import com.cireda.ledger.service.view.SyncReply;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -263,7 +265,8 @@ public final class SyncService {
       SyncPlan plan, RenderedVersions rendered, Executor eventLoop) {
     Executor workers = cluster.createRequestExecutor();
     return cacheCaseload(plan, workers, eventLoop)
-        .thenCompose(_ -> commitPlan(plan, workers))
+        .thenComposeAsync(
+            _ -> commitPlan(plan, workers), needsMatchSearch(plan) ? workers : Runnable::run)
         .thenComposeAsync(
             commit ->
                 runAfterCommit(() -> assembleReply(plan, commit, rendered, eventLoop, workers)),
@@ -288,6 +291,15 @@ public final class SyncService {
       }
     }
     return CompletableFuture.completedFuture(true);
+  }
+
+  /** Whether checking the offered packages may read the store. */
+  private boolean needsMatchSearch(SyncPlan plan) {
+    Catalog catalog = cluster.getCatalog();
+    long asOf = catalog.getPosition().systemTime();
+    return Iterables.any(
+        plan.getOffer().packagesByMember().keySet(),
+        memberId -> catalog.getProbableMatches().mayHaveMatches(memberId, asOf));
   }
 
   /** The plan authenticates its device itself. */

@@ -27,12 +27,16 @@ final class SyncSlices {
   private final @Nullable WireWriter[] slices;
   private final int[] memberCounts;
 
+  /** Zero for a slice that offers no package. */
+  private final long[] renewalDeadlines;
+
   SyncSlices(Catalog catalog, String deviceId, boolean includesCharts) {
     this.includesCharts = includesCharts;
     this.catalog = catalog;
     this.deviceId = deviceId;
     slices = new WireWriter[catalog.getPartitionCount()];
     memberCounts = new int[slices.length];
+    renewalDeadlines = new long[slices.length];
   }
 
   /** Requests the package {@code packageNumber} unless {@code visits} is empty. */
@@ -42,8 +46,14 @@ final class SyncSlices {
       List<Visit> visits,
       List<FlatAction> actions,
       List<Action> referredFindings,
-      String offeredPackageId) {
+      RenewalFilter.@Nullable Candidate offered) {
     int partition = catalog.getPartition(memberId);
+    String offeredPackageId = offered == null ? "" : offered.packageId();
+    if (offered != null) {
+      long earlier = renewalDeadlines[partition];
+      renewalDeadlines[partition] =
+          earlier == 0 ? offered.deadline() : Math.min(earlier, offered.deadline());
+    }
     WireWriter slice = getSlice(partition);
     if (memberCounts[partition] == 0) {
       slice.putText(Slice.DEVICE_ID_FIELD_NUMBER, deviceId);
@@ -94,6 +104,7 @@ final class SyncSlices {
     for (int partition = 0; partition < slices.length; partition++) {
       WireWriter slice = slices[partition];
       if (slice != null) {
+        slice.putVarint(Slice.RENEWABLE_UNTIL_FIELD_NUMBER, renewalDeadlines[partition]);
         proposal.putEncodedSlice(partition, slice.toSpan());
       }
     }

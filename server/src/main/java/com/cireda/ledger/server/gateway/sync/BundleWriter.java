@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireWriter;
@@ -12,6 +10,7 @@ import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.service.advice.RenderedCharts;
 import com.cireda.ledger.service.advice.RenderedVersions;
+import com.cireda.ledger.service.sync.ContentTag;
 import com.cireda.ledger.service.view.PackageView;
 import com.cireda.ledger.service.view.RecommendationView;
 import com.google.common.collect.Lists;
@@ -104,7 +103,7 @@ final class BundleWriter implements RenderedVersions {
         CompactCharts.Rendering chart = findChart(view);
         ByteString tag =
             Wire.Package.newBuilder()
-                .setContentTag(computeContentTag(encoder, view, chart, key))
+                .setContentTag(computeContentTag(view, chart))
                 .build()
                 .toByteString();
         ByteSpan payload =
@@ -123,25 +122,11 @@ final class BundleWriter implements RenderedVersions {
     }
   }
 
-  long computeContentTag(PackageEncoder encoder, PackageView view, SigningKey key) {
-    return computeContentTag(encoder, view, findChart(view), key);
-  }
-
-  /**
-   * It covers the key, so that a package is issued again before its own key can be revoked. It
-   * differs from the tag of release 0.4.0, whose versions lacked watermarks.
-   */
-  private long computeContentTag(
-      PackageEncoder encoder,
-      PackageView view,
-      CompactCharts.@Nullable Rendering chart,
-      SigningKey key) {
-    digest.update((key.getKeyId() + '\0' + view.clinicianId() + '\1').getBytes(UTF_8));
-    if (chart != null) {
-      digest.update(chart.digest());
-    }
-    encoder.digestContent(view, digest);
-    return CompactFormat.truncateDigest(digest.digest());
+  /** A package that lacks its requested chart expires at once. */
+  private static long computeContentTag(PackageView view, CompactCharts.@Nullable Rendering chart) {
+    long expiresAt =
+        chart != null ? chart.expiresAt() : view.issued().getHasChart() ? 0 : Long.MAX_VALUE;
+    return ContentTag.encodeTag(view.inputsDigest(), view.getSystemTime(), expiresAt);
   }
 
   static Wire.PackageBundle signManifest(ByteString manifest, SigningKey key) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class CompactCharts {
   /** The SHA-256 of a {@link Wire.Chart}, and its bytes unless the device holds them. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Rendering(byte[] digest, ByteSpan content) {}
+  record Rendering(byte[] digest, ByteSpan content, long expiresAt) {}
 
   /** The validity and the digest, with which the values of both caches start. */
   private static final int HEAD_BYTES = Validity.BYTES + CompactFormat.DIGEST_BYTES;
@@ -69,7 +69,7 @@ final class CompactCharts {
     ByteSpan content = ChartColumns.encodeChart(summary);
     MessageDigest digest = CompactFormat.createDigest();
     digest.update(content.data(), content.start(), content.getLength());
-    return new Rendering(digest.digest(), content);
+    return new Rendering(digest.digest(), content, summary.validity().validUntil());
   }
 
   private static byte[] getDigest(byte[] head) {
@@ -174,7 +174,9 @@ final class CompactCharts {
       if (isDigestHeld == null || !isDigestHeld.test(digest)) {
         return false;
       }
-      renderings.put(memberId, new Rendering(digest, ByteSpan.EMPTY));
+      renderings.put(
+          memberId,
+          new Rendering(digest, ByteSpan.EMPTY, Validity.read(ByteBuffer.wrap(head)).validUntil()));
       return true;
     }
 
@@ -183,7 +185,12 @@ final class CompactCharts {
         return false;
       }
       retainedBytes += entry.length;
-      renderings.put(memberId, new Rendering(getDigest(entry), getContent(entry)));
+      renderings.put(
+          memberId,
+          new Rendering(
+              getDigest(entry),
+              getContent(entry),
+              Validity.read(ByteBuffer.wrap(entry)).validUntil()));
       return true;
     }
   }

@@ -12,6 +12,7 @@ import com.cireda.ledger.server.gateway.problem.ProblemException;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.sync.ContentTag;
 import com.cireda.ledger.service.sync.RenewalOffer;
 import com.cireda.ledger.service.sync.SyncService;
 import com.cireda.ledger.service.transaction.LedgerException;
@@ -37,9 +38,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One sync whose reply is a {@link Wire.IncrementalReply}. For one thread at a time.
  *
- * <p>A partition renews a package whose member's state is unchanged. Demographics, stale flags,
- * ended deferrals and the chart are known only here. If one of them has changed, the reply is
- * discarded and the sync is committed again without that offer.
+ * <p>The plan offers a package for renewal only if its tag fits the local catalog. If the catalog
+ * changes that package between the plan and its entry, the reply is discarded and the sync is
+ * committed again without that offer.
  */
 public final class IncrementalSync {
   private final Ledger ledger;
@@ -169,19 +170,19 @@ public final class IncrementalSync {
     return new RenewalOffer(
         Maps.transformValues(
             Maps.filterKeys(offeredIndexes, memberId -> !excludedIds.contains(memberId)),
-            index -> request.held().get(index).packageId()),
+            index ->
+                new RenewalOffer.TaggedPackage(
+                    request.held().get(index).packageId(), reader.getContentTags().get(index))),
         discardedTime);
   }
 
   /** Finds the members whose renewed package differs from the held one. */
   private Set<String> findChangedMembers(SyncReply reply) {
-    var encoder = new PackageEncoder(_ -> false);
-    SigningKey key = keyRing.getKey(reply.signingKeyGeneration());
     var memberIds = new HashSet<String>();
     for (PackageView view : reply.packages()) {
       if (view.isRenewed()
-          && writer.computeContentTag(encoder, view, key)
-              != reader.getContentTags().get(getHeldIndex(view))) {
+          && !ContentTag.hasDigest(
+              reader.getContentTags().get(getHeldIndex(view)), view.inputsDigest())) {
         memberIds.add(view.advice().member().getMemberId());
       }
     }
