@@ -3,6 +3,7 @@ package com.cireda.ledger.cli;
 import com.cireda.ledger.cli.cluster.ClusterCommand;
 import com.cireda.ledger.cli.cluster.NodeCommand;
 import com.cireda.ledger.cli.cluster.SignInLinkCommand;
+import com.cireda.ledger.cli.common.CommandLineFactory;
 import com.cireda.ledger.cli.demo.DemoCommand;
 import com.cireda.ledger.cli.feed.ImportCommand;
 import com.cireda.ledger.cli.feed.MllpCommand;
@@ -33,7 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     scope = ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class)
-public final class Main {
+public final class Main implements CommandLineFactory {
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           DemoCommand.class,
@@ -80,6 +81,11 @@ public final class Main {
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  @Override
+  public CommandLine createParser(String... arguments) {
+    return createCommandLine(arguments);
   }
 
   private static int reportUsageError(ParameterException exception) {

@@ -70,17 +70,13 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /**
-   * The cli package is exempt: its subcommands start child processes by the name of its Main. So is
-   * the legacy package, which extends several services to the data of earlier releases.
-   */
+  /** The legacy package is exempt: it extends several services to the data of earlier releases. */
   @Test
   void packagesHaveNoCycles() {
     slices()
         .matching(ROOT + ".(**)")
         .should()
         .beFreeOfCycles()
-        .ignoreDependency(resideInAPackage(ROOT + ".cli"), alwaysTrue())
         .ignoreDependency(resideInAPackage(ROOT + ".service.legacy"), alwaysTrue())
         .check(CLASSES);
   }

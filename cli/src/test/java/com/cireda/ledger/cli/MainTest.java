@@ -3,6 +3,7 @@ package com.cireda.ledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.google.common.base.Splitter;
 import com.google.common.graph.Traverser;
 import java.io.File;

@@ -3,6 +3,7 @@ package com.cireda.ledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.cli.simulate.CommandLauncher;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
@@ -29,7 +30,9 @@ class TutorialTest {
     String page = Files.readString(Path.of("../docs/tutorial.md"));
     try (var ports = PortRange.reserveFreeRange();
         var cluster =
-            new TemporaryCluster(new CommandLauncher(List.of()), directory.resolve("cluster"))) {
+            new TemporaryCluster(
+                new CommandLauncher(Main::createCommandLine, List.of()),
+                directory.resolve("cluster"))) {
       cluster.deleteOnClose();
       ProcessBuilder builder = JavaProcesses.createBuilder(List.of(), List.of());
       String command =

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.io.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,6 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.cli.JavaProcesses;
-import com.cireda.ledger.cli.Main;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -29,7 +28,7 @@ record NodeProcesses(ClusterDirectory directory, LocalSettings settings) {
     List<NodeAddress> nodes = settings.getNodes();
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
-      int mainIndex = arguments.indexOf(Main.class.getName());
+      int mainIndex = arguments.indexOf(JavaProcesses.MAIN_CLASS_NAME);
       List<String> commandArguments = arguments.subList(mainIndex + 1, arguments.size());
       for (NodeAddress node : nodes) {
         if (mainIndex >= 0 && commandArguments.equals(getArguments(node))) {

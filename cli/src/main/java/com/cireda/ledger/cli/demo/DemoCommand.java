@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.demo;
 
+import com.cireda.ledger.cli.common.CommandLineFactory;
 import com.cireda.ledger.cli.simulate.CommandLauncher;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
@@ -48,8 +49,7 @@ public final class DemoCommand implements Callable<Integer> {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(30);
 
   /** Disables the optimizing compiler, which doubles the CPU time of so short a run. */
-  private static final CommandLauncher LAUNCHER =
-      new CommandLauncher(List.of("-XX:TieredStopAtLevel=1"));
+  private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
   @Spec private CommandSpec command;
 
@@ -66,7 +66,8 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     PrintWriter output = command.commandLine().getOut();
     Scenario scenario = Scenarios.loadScenario("demo", Map.of());
-    try (var cluster = new TemporaryCluster(LAUNCHER)) {
+    CommandLauncher launcher = createLauncher();
+    try (var cluster = new TemporaryCluster(launcher)) {
       Path directory = cluster.getDirectory();
       var options =
           new SimulationOptions(
@@ -79,7 +80,7 @@ public final class DemoCommand implements Callable<Integer> {
               EnumSet.allOf(SimulationOptions.Step.class),
               Slice.ALL,
               null);
-      var report = (Report) Simulation.runScenario(options, LAUNCHER).orElseThrow();
+      var report = (Report) Simulation.runScenario(options, launcher).orElseThrow();
       output.printf("%s", DemoText.formatReport(report));
       if (report.hasViolation()) {
         return 1;
@@ -121,14 +122,18 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
+  private CommandLauncher createLauncher() {
+    return new CommandLauncher(CommandLineFactory.of(command), JVM_OPTIONS);
+  }
+
   /** The scenario has one node in each zone. The killed node serves again when this returns. */
-  private static void runVisitWithoutOneSite(
+  private void runVisitWithoutOneSite(
       SampleVisit visit, ClusterFile cluster, Path directory, PrintWriter output)
       throws IOException {
     ClusterFile.Node node = cluster.nodes().getLast();
     ProcessHandle process = ProcessHandle.of(Objects.requireNonNull(node.pid())).orElseThrow();
     process.destroyForcibly();
     output.printf("%s", DemoText.formatVisit(node.id(), visit.runVisit()));
-    LAUNCHER.runCommand(List.of("cluster", "start", "--dir", directory.toString()));
+    createLauncher().runCommand(List.of("cluster", "start", "--dir", directory.toString()));
   }
 }

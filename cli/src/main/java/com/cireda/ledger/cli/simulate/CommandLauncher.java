@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.simulate;
 
-import com.cireda.ledger.cli.JavaProcesses;
-import com.cireda.ledger.cli.Main;
+import com.cireda.ledger.cli.common.CommandLineFactory;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.simulator.cluster.Launcher;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  *
  * @param commonJvmOptions options of every child
  */
-public record CommandLauncher(List<String> commonJvmOptions) implements Launcher {
+public record CommandLauncher(CommandLineFactory commands, List<String> commonJvmOptions)
+    implements Launcher {
   @Override
   public ProcessBuilder createBuilder(List<String> jvmOptions, List<String> arguments)
       throws IOException {
@@ -27,7 +28,7 @@ public record CommandLauncher(List<String> commonJvmOptions) implements Launcher
     var output = new StringWriter();
     var writer = new PrintWriter(output);
     String[] array = arguments.toArray(String[]::new);
-    if (Main.createCommandLine(array).setOut(writer).setErr(writer).execute(array) != 0) {
+    if (commands.createParser(array).setOut(writer).setErr(writer).execute(array) != 0) {
       throw new IOException(
           "%s failed: %s".formatted(String.join(" ", arguments), output.toString().strip()));
     }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.simulate;
 
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.CommandLineFactory;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.simulator.measure.SimulationReport;
 import com.cireda.ledger.simulator.measure.Slice;
 import com.cireda.ledger.simulator.network.NetworkNamespace;
@@ -129,7 +130,9 @@ public final class SimulateCommand implements Callable<Integer> {
       Files.createDirectories(reportFile.toAbsolutePath().resolveSibling(""));
     }
     SimulationReport report =
-        Simulation.runScenario(options, new CommandLauncher(List.of())).orElse(null);
+        Simulation.runScenario(
+                options, new CommandLauncher(CommandLineFactory.of(command), List.of()))
+            .orElse(null);
     if (report == null) {
       return 0;
     }

@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.acceptance;
 
 import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package com.cireda.ledger.cli.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.cli.web.BrowserRunner;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package com.cireda.ledger.cli.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.cli.faults.RouteCases.RouteCase;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Attempt;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.faults;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.scenario.Event;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.RunningCluster;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.cli.operations.SharedNode;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;

@@ -9,7 +9,7 @@ import ca.uhn.hl7v2.DefaultHapiContext;
 import ca.uhn.hl7v2.app.Connection;
 import ca.uhn.hl7v2.parser.GenericModelClassFactory;
 import ca.uhn.hl7v2.util.Terser;
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.client.ClusterFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.fasterxml.jackson.databind.node.ObjectNode;

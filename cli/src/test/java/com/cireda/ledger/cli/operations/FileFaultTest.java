@@ -3,8 +3,8 @@ package com.cireda.ledger.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;

@@ -3,8 +3,8 @@ package com.cireda.ledger.cli.operations;
 import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.client.transport.Request;
 import java.nio.file.Files;
 import java.nio.file.Path;

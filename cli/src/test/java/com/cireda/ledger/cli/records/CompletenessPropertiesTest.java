@@ -3,7 +3,7 @@ package com.cireda.ledger.cli.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
 import java.net.InetAddress;

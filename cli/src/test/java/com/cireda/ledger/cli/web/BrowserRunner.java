@@ -2,7 +2,7 @@ package com.cireda.ledger.cli.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.common.JavaProcesses;
 import com.cireda.ledger.cli.operations.RestorableCluster;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Json;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.cli;
+package com.cireda.ledger.cli.common;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +10,8 @@ import java.util.List;
 
 /** Builds child processes that run {@code cireda} on this process's JDK and class path. */
 public final class JavaProcesses {
+  public static final String MAIN_CLASS_NAME = "com.cireda.ledger.cli.Main";
+
   private JavaProcesses() {}
 
   /** Returns a builder for {@code cireda ARGUMENTS}; its command list is mutable. */
@@ -19,7 +21,7 @@ public final class JavaProcesses {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("jvm.options"));
     command.addAll(jvmOptions);
-    command.add(Main.class.getName());
+    command.add(MAIN_CLASS_NAME);
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command);
     // ProcessHandle reports no arguments for a command line longer than 4 KiB.
