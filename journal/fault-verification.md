@@ -436,7 +436,7 @@ Not run: a destroyed machine, more than five nodes, the standard population, `Re
 
 ## Recorded histories for 0.4.0
 
-[verifier-0.4.0.patch](verifier-0.4.0.patch) adapts the 0.3.0 verifier to four documented changes, and to a dispute's new message: a survivor's lists include its merged members' items,
+`verifier-0.4.0.patch` adapts the 0.3.0 verifier to four documented changes, and to a dispute's new message: a survivor's lists include its merged members' items,
 `noticesAfter` confirms a recall, a retraction closes a dispute, and a disputed record lowers no severity.
 
 | Commit | Run | Faults | Answered syncs | Violations |

@@ -31,8 +31,8 @@ Models that tested 0.4.0 and its fixes left these. None has been repeated on a c
 ## Work that the checks still need
 
 - The last testers tried no new cases for delimited files, CDS Hooks, webhooks, exports, the console or the Java tablet. Nor did they try single sign-on, an upgrade while replicas move, the README's `demo`, a hung backup that resumes after a stop's 20 s, or power loss on six or nine nodes.
-- [The adapted verifier](release-0.5.0-verifier.patch) has run each step of `run-all.sh`, but not all in one invocation. It reassigns no device.
+- The adapted verifier has run each step of `run-all.sh`, but not all in one invocation. It reassigns no device.
 - Of the loosened checks, the matching workload, the simultaneous handshakes, RD19's rule and the simulation's runs are restored. `online`'s alert delay omits only merges and splits. The checker's [partial dates](bugs/RC15-checker-tolerates-needless-flags.md) and [late confirmations](bugs/RC16-late-recall-confirmation.md) are tightened.
-- `FixtureGenerator` still depends on one race, which it has not lost. The [stricter K21 and O5, and L9 without its timeout](release-0.5.0-controls.patch), pass, but the cause of L9's timeouts is not proven.
+- `FixtureGenerator` still depends on one race, which it has not lost. The stricter K21 and O5, and L9 without its timeout, pass, but the cause of L9's timeouts is not proven.
 - The scripts in `finds/scale` and the matching benchmark have not run on this release's final code.
 - The [cost in speed](where-the-time-goes.md#the-cost-of-050s-fixes) has not been traced to single fixes, or measured at capacity.

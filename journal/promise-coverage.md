@@ -74,7 +74,7 @@ The tests were matched by their cases' names. Most promises have several clauses
 
 ## The verifier
 
-[verifier.patch](verifier.patch) adapts the review's verifier, which was written for 0.2.0; apply it with `patch -p1` to a copy. It adds lost
+`verifier.patch` adapts the review's verifier, which was written for 0.2.0; apply it with `patch -p1` to a copy. It adds lost
 unsynced writes and full disks, which need root, loop devices and Python, and sources' links, unlinks, deaths and corrections. It changes these checks:
 
 | | Change | Reason |

@@ -33,7 +33,7 @@ so the fix should carry it to the survivor, and record that for a later split. T
 
 ## Adaptations
 
-[release-0.4.0-scripts.patch](release-0.4.0-scripts.patch) has them, after [verifier-0.4.0.patch](verifier-0.4.0.patch).
+`release-0.4.0-scripts.patch` has them, after `verifier-0.4.0.patch`.
 
 | Script | Why the original fails | The copy |
 |---|---|---|
