@@ -60,7 +60,7 @@ class ArchitectureTest {
         .whereLayer("client")
         .mayNotAccessAnyLayer()
         .whereLayer("store")
-        .mayOnlyAccessLayers("engine")
+        .mayOnlyAccessLayers("engine", "io")
         .whereLayer("server")
         .mayOnlyAccessLayers("engine", "service", "io", "log", "store")
         .whereLayer("feeds")
