@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.cireda.ledger</groupId>
       <artifactId>cireda-records</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -36,4 +36,4 @@ So it is no longer listed as a known issue, although no cause was found and no c
 
 Every sync that was sent had its actions accepted. Nothing was changed for these ids, and no run at full size was made.
 
-**Test.** None: it would be a timed test. One source of extra work under overload (RD29) is the expected failure `BoundedReadTest#lateRowsDeriveNoUnchangedChart`. It is not known to cause the late recovery.
+**Test.** None: it would be a timed test. One source of extra work under overload (RD29) ended when [replicas began to keep the charts](../charts-on-replicas.md); see `ReplicaChartTest`. It was not known to cause the late recovery.

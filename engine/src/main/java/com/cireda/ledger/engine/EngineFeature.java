@@ -136,8 +136,6 @@ public enum EngineFeature {
   UNKNOWN_AUTHORS(4),
   /** The severity of a version that a restore lost is unknown. */
   UNKNOWN_SEVERITY(4),
-  /** A large chart has a logged checkpoint for its summary. */
-  CHART_CHECKPOINTS(4),
   /** Facts are shown with the terminology's names of their codes. */
   CODE_NAMES(4),
   /** A split restores the records and disputes the findings of the merged period. */

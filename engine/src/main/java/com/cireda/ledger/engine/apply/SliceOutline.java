@@ -54,7 +54,7 @@ public final class SliceOutline {
   }
 
   /** Returns null unless it holds a sync and nothing else. */
-  @Nullable SyncSlice findSync() {
+  public @Nullable SyncSlice findSync() {
     if (sync == null && isSyncField(getFirstFieldNumber())) {
       sync = new SyncSlice(getBytes());
     }

@@ -30,6 +30,7 @@ import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.Table;
+import com.cireda.ledger.engine.summary.CachedCharts;
 import com.cireda.ledger.engine.writes.FeedIndexer;
 import com.cireda.ledger.engine.writes.FeedKey;
 import com.cireda.ledger.engine.writes.ListIndex;
@@ -61,7 +62,7 @@ public final class Partition {
   private final Evaluator evaluator;
   private final MemberUpdates memberUpdates;
   private final RecentRows recentRows;
-  private final ChartWatches chartWatches;
+  private final CachedCharts cachedCharts;
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
   public Partition(
@@ -75,7 +76,9 @@ public final class Partition {
     pending = new PendingMembers(reader, cacheBytes);
     store = new MemberStore(reader, new Heads(cacheBytes), pending);
     recentRows = new RecentRows(cacheBytes / 4);
-    chartWatches = new ChartWatches(cacheBytes / 4);
+    cachedCharts =
+        new CachedCharts(
+            reader, memberCache, id -> store.getHeads().findLastAppendTime(Keys.encode(id)));
     scanner = new DueMemberScanner(reader);
     charts = new ChartStore(number, reader, chartCache, this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
@@ -172,18 +175,26 @@ public final class Partition {
     List<byte[]> syncRows =
         new SyncApplication(store, evaluator, catalog, context, slice).applyFromHeads();
     context.reviews().writeReviews(systemTime, catalog, context.writer());
-    return syncRows == null ? null : chartWatches.addChangeRow(syncRows, slice, systemTime);
+    return syncRows;
   }
 
   private List<byte[]> applySync(Catalog catalog, SyncSlice slice, ApplyContext context) {
-    return chartWatches.addChangeRow(
-        new SyncApplication(store, evaluator, catalog, context, slice).applyWithReads(),
-        slice,
-        context.systemTime());
+    return new SyncApplication(store, evaluator, catalog, context, slice).applyWithReads();
   }
 
-  public ChartWatches getChartWatches() {
-    return chartWatches;
+  /**
+   * Caches what a visit needs of a member, on any thread. Every slice up to {@code committedTime}
+   * must be committed.
+   */
+  public void prepareMember(Catalog catalog, long committedTime, String memberId) {
+    if (memberCache.isEnabled() && !catalog.getSuspensions().isSuspended(memberId, committedTime)) {
+      Environment environment = catalog.getEnvironments().get(committedTime);
+      var _ = cachedCharts.findOrDeriveChart(memberId, environment, committedTime);
+    }
+  }
+
+  public CachedCharts getCachedCharts() {
+    return cachedCharts;
   }
 
   public void planPrefetch(SyncSlice slice, ByteCache.Prefetch prefetch) {
@@ -228,7 +239,6 @@ public final class Partition {
   }
 
   private void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context) {
-    chartWatches.recordChange(group, context.systemTime());
     boolean becamePending = !isEvaluated && pending.recordFacts(group, context);
     store
         .getHeads()

@@ -13,6 +13,8 @@ public enum CacheCounter {
   VERSIONS,
   /** New and replaced versions, and the facts that explain a withdrawal. */
   RECENT_ROWS,
+  /** A hit is a chart that a replica supplied without deriving it. */
+  CHARTS,
   /** A hit is a sync's reply that was built without reading a partition. */
   REPLIES;
 

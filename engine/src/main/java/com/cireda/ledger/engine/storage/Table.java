@@ -46,7 +46,7 @@ public enum Table {
   DECISION_COUNTS(123),
   /** Device id to its {@code ProviderGrant}. */
   PROVIDER_GRANTS(124),
-  /** Member id to its latest {@code ChartCheckpoint}. */
+  /** Member id to a {@code ChartCheckpoint}. Only releases 0.4.0 and 0.5.0 read it. */
   CHART_CHECKPOINTS(125),
   /** Settings of a state machine. */
   SETTINGS(13),

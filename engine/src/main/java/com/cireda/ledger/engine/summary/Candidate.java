@@ -19,11 +19,13 @@ final class Candidate {
   private static final int PREFIX_BYTES = 2 + Integer.BYTES;
 
   /** The four hashes, the time, the position, the day count and {@link #plainBytes}. */
-  private static final int SUFFIX_BYTES = 5 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
+  private static final int SUFFIX_BYTES = 6 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
 
   private static final int ROLE_MASK = 3;
   private static final int FILL_FLAG = 4;
   private static final int DISPUTED_FLAG = 8;
+  private static final int LATENT_FLAG = 16;
+  private static final int AGES_OUT_FLAG = 32;
   private static final int MAX_TEXT_LENGTH = 500;
   private static final List<Role> ROLES = List.of(Role.values());
 
@@ -37,6 +39,9 @@ final class Candidate {
 
   final long time;
 
+  /** The first system time at which its role or series changes. */
+  final long nextChange;
+
   private final int dayCount;
 
   /** This and then {@link #recordHash} order simultaneous facts, whatever their arrival. */
@@ -46,7 +51,7 @@ final class Candidate {
 
   private int flags;
 
-  /** The size that counts toward the section's limit, in any representation. */
+  /** The size that counts toward the section's limit. */
   private int plainBytes;
 
   /** Null once it is encoded. */
@@ -57,6 +62,7 @@ final class Candidate {
   Candidate(
       Fact fact,
       Placement placement,
+      long asOf,
       ChartLayout.GroupKey groupKey,
       long seriesHash,
       long position,
@@ -67,12 +73,15 @@ final class Candidate {
     groupHash = groupKey.group();
     this.seriesHash = seriesHash;
     time = placement.time();
+    nextChange = placement.findNextChange(asOf);
     dayCount = placement.dayCount();
     this.position = position;
     recordHash = RecordFilter.hashRecord(fact) + variantIndex;
     flags =
         ROLES.indexOf(placement.role())
             | (fact.getType() == Fact.Type.MEDICATION_DISPENSE ? FILL_FLAG : 0)
+            | (placement.isLatent(fact, asOf) ? LATENT_FLAG : 0)
+            | (placement.agesOut(fact, asOf) ? AGES_OUT_FLAG : 0)
             | (isContradicted ? DISPUTED_FLAG : 0);
   }
 
@@ -85,6 +94,7 @@ final class Candidate {
     groupHash = input.getLong();
     seriesHash = input.getLong();
     time = input.getLong();
+    nextChange = input.getLong();
     dayCount = input.getChar();
     position = input.getLong();
     recordHash = input.getInt();
@@ -100,17 +110,6 @@ final class Candidate {
     return new ChartSummary.Item(content, group, isDisputed);
   }
 
-  /** Copies what {@link #write} wrote, with {@code content} in place of its own. */
-  static void copyItem(ByteBuffer input, ByteSpan content, ByteBuffer output) {
-    output
-        .putShort(input.getShort())
-        .putInt(content.getLength())
-        .put(content.data(), content.start(), content.getLength());
-    ByteSpan replaced = readContent(input);
-    output.put(replaced.data(), replaced.end(), SUFFIX_BYTES);
-    input.position(input.position() + SUFFIX_BYTES);
-  }
-
   void write(int group, ByteBuffer output) {
     output
         .put((byte) group)
@@ -121,6 +120,7 @@ final class Candidate {
         .putLong(groupHash)
         .putLong(seriesHash)
         .putLong(time)
+        .putLong(nextChange)
         .putChar((char) dayCount)
         .putLong(position)
         .putInt(recordHash)
@@ -143,12 +143,22 @@ final class Candidate {
     return (flags & FILL_FLAG) != 0;
   }
 
+  /** As {@link Placement#isLatent}. */
+  boolean isLatent() {
+    return (flags & LATENT_FLAG) != 0;
+  }
+
+  /** As {@link Placement#agesOut}. */
+  boolean agesOut() {
+    return (flags & AGES_OUT_FLAG) != 0;
+  }
+
   int getPlainBytes() {
     return plainBytes;
   }
 
   /** Must precede {@link #getPlainBytes}, {@link #measureStoredBytes} and {@link #write}. */
-  void encodeFact(Set<RecordKey> disputedKeys, RuleBundle rules, ChartSummary.ItemEncoder encoder) {
+  void encodeFact(Set<RecordKey> disputedKeys, RuleBundle rules) {
     if (fact != null) {
       if (!disputedKeys.isEmpty() && disputedKeys.contains(RecordKey.of(fact))) {
         flags |= DISPUTED_FLAG;
@@ -158,7 +168,7 @@ final class Candidate {
       Fact counted =
           abridged.getDetails().isEmpty() ? abridged : abridged.toBuilder().clearDetails().build();
       plainBytes = Math.min(counted.getSerializedSize(), Character.MAX_VALUE);
-      content = ByteSpan.of(encoder.encodeItem(abridged));
+      content = ChartColumns.encodeItem(abridged);
       fact = null;
     }
   }

@@ -2,10 +2,6 @@ package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.storage.ByteSpan;
-import com.cireda.ledger.engine.storage.Messages;
-import com.cireda.ledger.engine.storage.Row;
-import com.cireda.ledger.engine.summary.ChartSummary.ItemEncoder;
-import com.cireda.ledger.engine.timeline.ChartMemory;
 import com.cireda.ledger.engine.timeline.ChartRecords;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.StoredChart;
@@ -15,22 +11,12 @@ import com.cireda.ledger.model.ChartCheckpoint;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Derives one member's chart from what is stored.
- *
- * @param checkpointSink gets a new checkpoint if one would spare the next derivation enough; null
- *     to make none
- */
-public record ChartDerivation(
-    Environment environment,
-    long asOf,
-    ItemEncoder encoder,
-    @Nullable Consumer<ChartCheckpoint> checkpointSink) {
-  private static final int MIN_RECORD_COUNT = 512;
+/** Derives one member's chart from its whole history, or from a checkpoint. */
+record ChartDerivation(
+    Environment environment, long asOf, Consumer<ChartCheckpoint> checkpointSink) {
   private static final int MIN_LATER_FACT_COUNT = 128;
 
   /**
@@ -38,38 +24,20 @@ public record ChartDerivation(
    */
   private static final int HASHES_PER_LATER_FACT = 64;
 
-  private static final int HEAP_BYTES_PER_STORED_BYTE = 6;
-
-  public ChartState deriveFromChart(StoredChart chart) {
+  /** Makes a checkpoint if {@code chart} has at least {@code minCheckpointRecordCount} records. */
+  ChartState deriveFromChart(StoredChart chart, int minCheckpointRecordCount) {
     Iterable<RecordHistory> records =
         new ChartRecords(chart, environment.engineVersion()).iterateRecords(asOf);
     if (chart.isStreamed()) {
       return ChartSummarizer.summarizeRecords(
-          records, List.of(), RecordFilter.EMPTY, environment, asOf, encoder);
+          records, List.of(), RecordFilter.EMPTY, environment, asOf);
     }
     List<RecordHistory> loaded = ImmutableList.copyOf(records);
-    return summarizeRecords(loaded, RecordFilter.EMPTY, loaded.size() >= MIN_RECORD_COUNT);
+    return summarizeRecords(loaded, RecordFilter.EMPTY, loaded.size() >= minCheckpointRecordCount);
   }
 
-  /**
-   * Takes the answer to a {@link CheckpointRead} that has a checkpoint. Returns null if a later
-   * fact may concern one of its older records.
-   */
-  public @Nullable ChartState deriveFromCheckpoint(List<Row> answer) {
-    return ChartMemory.READS
-        .runTask(
-            HEAP_BYTES_PER_STORED_BYTE * Row.countValueBytes(answer),
-            () ->
-                Optional.ofNullable(
-                    deriveFromCheckpoint(
-                        Messages.parse(ChartCheckpoint.parser(), answer.getFirst().value()),
-                        new StoredChart(List.of(answer.getLast().value()))
-                            .listBlocksBetween(0, asOf))))
-        .orElse(null);
-  }
-
-  private @Nullable ChartState deriveFromCheckpoint(
-      ChartCheckpoint checkpoint, List<ChartBlock> later) {
+  /** Returns null if a {@code later} block may concern one of the checkpoint's older records. */
+  @Nullable ChartState deriveFromCheckpoint(ChartCheckpoint checkpoint, List<ChartBlock> later) {
     var older = new RecordFilter(ByteSpan.of(checkpoint.getOlderIdHashes().toByteArray()));
     if (checkpoint.getEngineVersion() != environment.engineVersion()
         || older.mayConcernAny(later)) {
@@ -90,7 +58,7 @@ public record ChartDerivation(
 
   private ChartState summarizeRecords(
       List<RecordHistory> records, RecordFilter omitted, boolean isCheckpointDue) {
-    if (isCheckpointDue && checkpointSink != null) {
+    if (isCheckpointDue) {
       ChartCheckpoint checkpoint =
           ChartPruner.createCheckpoint(records, omitted, asOf, environment.engineVersion());
       if (checkpoint != null) {
@@ -102,7 +70,6 @@ public record ChartDerivation(
         records.subList(Math.max(0, records.size() - RecentRecords.MAX_COUNT), records.size()),
         omitted,
         environment,
-        asOf,
-        encoder);
+        asOf);
   }
 }

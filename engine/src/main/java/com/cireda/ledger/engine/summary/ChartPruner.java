@@ -95,8 +95,7 @@ final class ChartPruner {
       if (placement == null) {
         continue;
       }
-      if (placement.time() > asOf
-          || (placement.role() == Role.STATEMENT && Placement.isStop(fact))) {
+      if (placement.isLatent(fact, asOf)) {
         kept.add(record);
       } else {
         factsBySeries

@@ -3,14 +3,12 @@ package com.cireda.ledger.engine.summary;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.storage.ByteSpan;
-import com.cireda.ledger.engine.summary.ChartSummary.ItemEncoder;
-import com.cireda.ledger.engine.summary.ChartSummary.Validity;
 import com.cireda.ledger.engine.timeline.ArchivePointer;
+import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.engine.timeline.RecordTooLargeException;
-import com.cireda.ledger.engine.timeline.StoredChart;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Fact;
@@ -22,15 +20,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the current facts, as docs/visits.md defines them. Stored packages derive their charts
  * again, so a change of the selection takes an engine version (journal/charts.md).
  */
-public final class ChartSummarizer {
-  /** A larger filter would outweigh its state, so that chart is read again after each change. */
-  private static final int MAX_FILTER_HASH_COUNT = 4096;
+final class ChartSummarizer {
+  /** Only a streamed chart has more, and is then read again after each change. */
+  private static final int MAX_FILTER_HASH_COUNT = 4 * ChartLimits.MAX_FACT_COUNT;
 
   private final Environment environment;
   private final ChartLayout layout;
@@ -40,7 +40,6 @@ public final class ChartSummarizer {
   private final Set<RecordKey> disputedKeys = new HashSet<>();
   private final RecentRecords recent;
   private RecordFilter.@Nullable Builder filter;
-  private long validUntil;
 
   private ChartSummarizer(
       Environment environment, long asOf, @Nullable ChartState base, RecordFilter filter) {
@@ -49,8 +48,7 @@ public final class ChartSummarizer {
     this.asOf = asOf;
     this.base = base;
     this.filter = filter.toBuilder();
-    recent = base == null ? new RecentRecords(ByteSpan.EMPTY) : base.decodeRecentRecords();
-    validUntil = base == null ? Long.MAX_VALUE : base.getValidity().validUntil();
+    recent = new RecentRecords(base == null ? ByteSpan.EMPTY : base.recentRecords());
   }
 
   /**
@@ -64,8 +62,7 @@ public final class ChartSummarizer {
       List<RecordHistory> latest,
       RecordFilter omitted,
       Environment environment,
-      long asOf,
-      ItemEncoder encoder) {
+      long asOf) {
     var summarizer = new ChartSummarizer(environment, asOf, null, omitted);
     for (RecordHistory record : latest) {
       RecentRecords.Entry entry = RecentRecords.Entry.of(record, summarizer.layout, asOf);
@@ -80,46 +77,67 @@ public final class ChartSummarizer {
       summarizer.markIncomplete(List.of());
       summarizer.filter = null;
     }
-    return summarizer.buildState(encoder);
+    return summarizer.buildState();
   }
 
   /**
    * Returns the chart as of {@code asOf}, at a cost that follows the changed sections. Returns null
    * if that needs facts that {@code base} lacks, as after an old record's correction.
    *
-   * @param blocks has all that the chart gained after {@code completeAfter}, and may have others
+   * @param added all blocks after {@code base}
+   * @param spilled supplies the filter of {@link ChartState#spilledAt}, or null if it is lost
    */
-  public static @Nullable ChartState extendChart(
+  static @Nullable ChartState extendChart(
       ChartState base,
-      StoredChart blocks,
-      long completeAfter,
+      List<ChartBlock> added,
+      Supplier<@Nullable RecordFilter> spilled,
       Environment environment,
-      long asOf,
-      ItemEncoder encoder) {
-    RecordFilter filter = base.findFilter();
-    if (filter == null || !base.getValidity().holdsAt(asOf, environment, completeAfter)) {
+      long asOf) {
+    List<ChartSection> expired =
+        Stream.of(ChartSection.values())
+            .filter(section -> SectionBuilder.readNextChange(base.getSection(section)) <= asOf)
+            .toList();
+    if (added.isEmpty() && expired.isEmpty()) {
+      return base;
+    }
+    RecordFilter filter = base.filter();
+    if (filter == null || Iterables.any(added, block -> block.getUnlinkedCount() > 0)) {
       return null;
     }
-    List<ChartBlock> added = blocks.listBlocksBetween(base.getValidity().asOf(), asOf);
-    if (Iterables.any(added, block -> block.getUnlinkedCount() > 0)) {
-      return null;
+    var known = new ArrayList<>(List.of(filter));
+    if (base.spilledAt() != 0
+        && !added.stream()
+            .flatMap(block -> block.getFactsList().stream())
+            .allMatch(fact -> filter.followsSpill(fact, base.spilledAt()))) {
+      RecordFilter older = spilled.get();
+      if (older == null) {
+        return null;
+      }
+      known.add(older);
     }
     var summarizer = new ChartSummarizer(environment, asOf, base, filter);
+    if (!expired.stream().allMatch(name -> summarizer.getBuilder(name).tryRemoveExpired(asOf))) {
+      return null;
+    }
     for (RecordHistory record :
         Timeline.ofBlocks(added, _ -> true, environment.engineVersion()).getRecords().values()) {
-      if (!summarizer.tryAddRevisions(record, filter)) {
+      if (!summarizer.tryAddRevisions(record, known)) {
         return null;
       }
     }
-    return summarizer.buildState(encoder);
+    return summarizer.buildState();
   }
 
-  /** {@code record} has only the revisions that follow the base, whose filter is {@code known}. */
-  private boolean tryAddRevisions(RecordHistory record, RecordFilter known) {
+  /**
+   * {@code record} has only the revisions that follow the base, whose filters are {@code known}.
+   */
+  private boolean tryAddRevisions(RecordHistory record, List<RecordFilter> known) {
     RecentRecords.Entry entry = RecentRecords.Entry.of(record, layout, asOf);
-    if (Iterables.any(record.getRevisions(), known::mayConcern)) {
+    if (Iterables.any(known, filter -> Iterables.any(record.getRevisions(), filter::mayConcern))) {
       RecentRecords.Entry earlier = entry == null ? null : recent.findEntry(entry);
-      if (entry == null || earlier == null || known.mayCover(record.getRevisions().getFirst())) {
+      if (entry == null
+          || earlier == null
+          || Iterables.any(known, filter -> filter.mayCover(record.getRevisions().getFirst()))) {
         return false;
       }
       if (entry.revision() <= earlier.revision()) {
@@ -138,26 +156,33 @@ public final class ChartSummarizer {
     return true;
   }
 
-  private ChartState buildState(ItemEncoder encoder) {
-    var sections = new ArrayList<ByteSpan>();
-    for (ChartSection section : ChartSection.values()) {
-      SectionBuilder builder = builders.get(section);
-      sections.add(
+  private ChartState buildState() {
+    var sections = new EnumMap<ChartSection, ByteSpan>(ChartSection.class);
+    var shown = new EnumMap<ChartSection, ChartSummary.Section>(ChartSection.class);
+    long expiresAt = Long.MAX_VALUE;
+    for (ChartSection name : ChartSection.values()) {
+      SectionBuilder builder = builders.get(name);
+      ByteSpan section =
           builder == null
-              ? getBaseSection(section)
+              ? getBaseSection(name)
               : builder.encodeSection(
-                  candidate -> candidate.encodeFact(disputedKeys, environment.rules(), encoder)));
+                  candidate -> candidate.encodeFact(disputedKeys, environment.rules()));
       if (builder != null && !builder.isExtensible()) {
         filter = null;
       }
+      sections.put(name, section);
+      shown.put(name, SectionBuilder.decodeSection(section));
+      expiresAt = Math.min(expiresAt, SectionBuilder.readExpiry(section));
     }
-    return ChartState.of(
-        new Validity(asOf, validUntil, environment.rulesActivatedAt(), environment.engineVersion()),
+    return new ChartState(
+        asOf,
+        environment.rulesActivatedAt(),
+        environment.engineVersion(),
+        ByteSpan.of(EncodedChart.of(new ChartSummary(shown), expiresAt).toRow()),
         sections,
         recent.encodeEntries(),
-        filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT
-            ? null
-            : filter.build().getBytes());
+        filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build(),
+        base == null ? 0 : base.spilledAt());
   }
 
   private void addRecord(RecordHistory record) {
@@ -195,12 +220,12 @@ public final class ChartSummarizer {
   private void addObservation(Fact fact, int variantIndex, boolean isContradicted) {
     Placement placement = layout.placeFact(fact, asOf);
     if (placement != null) {
-      validUntil = Math.min(validUntil, placement.findNextChange(asOf));
       getBuilder(placement.section())
           .addCandidate(
               new Candidate(
                   fact,
                   placement,
+                  asOf,
                   layout.createGroupKey(fact, placement.section()),
                   layout.hashSeries(fact, placement.role(), placement.time() > asOf),
                   layout.computePosition(fact),

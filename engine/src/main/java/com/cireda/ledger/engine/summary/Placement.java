@@ -76,6 +76,18 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
     return Math.min(asOf < end ? end : Long.MAX_VALUE, asOf < time ? time : Long.MAX_VALUE);
   }
 
+  /** Whether {@code fact} will join another series, where it may be shown although it is hidden. */
+  boolean isLatent(Fact fact, long asOf) {
+    return time > asOf || (role == Role.STATEMENT && isStop(fact));
+  }
+
+  /** Whether {@code fact} next leaves the chart, after all the facts that it hides. */
+  boolean agesOut(Fact fact, long asOf) {
+    return !isLatent(fact, asOf)
+        && (role == Role.MEASUREMENT
+            || (role == Role.STATEMENT && fact.getType() == Fact.Type.CLAIM));
+  }
+
   /** Returns the section of a fact whose codes do not select another. */
   static @Nullable ChartSection findSectionOfType(Fact.Type type) {
     return switch (type) {

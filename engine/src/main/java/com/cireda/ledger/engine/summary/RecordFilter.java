@@ -1,6 +1,8 @@
 package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.timeline.Findings;
+import com.cireda.ledger.engine.timeline.PackageTimes;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Fact;
 import com.google.common.collect.Iterables;
@@ -26,6 +28,9 @@ final class RecordFilter {
 
   /** Masks the hash of a disputed record's id. */
   private static final int DISPUTED_MASK = 0x165667b1;
+
+  /** Says that a marker names a finding, which may not have arrived yet. */
+  private static final int DISPUTED_FINDING_HASH = 0x2545f491;
 
   private final ByteSpan encoded;
   private final IntBuffer hashes;
@@ -85,6 +90,26 @@ final class RecordFilter {
       }
     }
     return containsHash(toHash(state) ^ DISPUTED_MASK);
+  }
+
+  /** Returns what must stay with a {@link ChartState} when this filter is stored apart. */
+  RecordFilter createRemainder() {
+    Builder remainder = EMPTY.toBuilder();
+    if (containsHash(DISPUTED_FINDING_HASH)) {
+      remainder.addHash(DISPUTED_FINDING_HASH);
+    }
+    return remainder.build();
+  }
+
+  /**
+   * Whether {@code fact} cannot concern the filter that was stored apart at {@code spilledAt}, and
+   * of which this one has the remainder. No chart has a finding before its package was issued.
+   */
+  boolean followsSpill(Fact fact, long spilledAt) {
+    return fact.getSourceId().equals(Findings.SOURCE_ID)
+        && fact.getDisputedRecordIdsCount() == 0
+        && PackageTimes.parseIssueTime(fact.getOrigin().getPackageId()) >= spilledAt
+        && !containsHash(DISPUTED_FINDING_HASH);
   }
 
   Builder toBuilder() {
@@ -151,8 +176,18 @@ final class RecordFilter {
         for (String disputedId : fact.getDisputedRecordIdsList()) {
           addHash(hashId(fact, disputedId));
           addHash(hashId(fact, disputedId) ^ DISPUTED_MASK);
+          if (fact.getSourceId().equals(Findings.SOURCE_ID)) {
+            addHash(DISPUTED_FINDING_HASH);
+          }
         }
       }
+    }
+
+    Builder addFilter(RecordFilter other) {
+      for (int index = 0; index < other.countHashes(); index++) {
+        addHash(other.hashes.get(index));
+      }
+      return this;
     }
 
     /** Counts the repeated ones too. */

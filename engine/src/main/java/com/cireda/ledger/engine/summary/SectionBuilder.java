@@ -6,7 +6,6 @@ import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,8 +27,10 @@ final class SectionBuilder {
   /** With more candidates than this, only the shown ones are encoded. */
   private static final int MAX_EXTENSIBLE_COUNT = 1000;
 
-  /** Whether it is incomplete, and the counts of shown and of omitted items. */
-  private static final int HEADER_BYTES = 2 + Integer.BYTES;
+  /**
+   * The two times of expiry, whether it is incomplete, and the counts of shown and omitted items.
+   */
+  private static final int HEADER_BYTES = 2 * Long.BYTES + 2 + Integer.BYTES;
 
   private static final Comparator<Candidate> NEWEST_FIRST =
       (first, second) ->
@@ -49,7 +50,7 @@ final class SectionBuilder {
 
   private final List<Candidate> candidates = new ArrayList<>();
 
-  /** The hidden candidates that a revision of a recent record can remove or reveal. */
+  /** The hidden candidates that time, or a revision of a recent record, can remove or reveal. */
   private final List<Candidate> reserves = new ArrayList<>();
 
   private final RecentRecords recent;
@@ -61,7 +62,7 @@ final class SectionBuilder {
     this.recent = recent;
     if (section.getLength() > 0) {
       ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
-      isIncomplete = input.get() != 0;
+      isIncomplete = input.get(section.start() + 2 * Long.BYTES) != 0;
       for (input.position(section.start() + HEADER_BYTES); input.hasRemaining(); ) {
         candidates.add(new Candidate(input));
       }
@@ -73,7 +74,7 @@ final class SectionBuilder {
       return new ChartSummary.Section(List.of(), 0, false);
     }
     ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
-    boolean isIncomplete = input.get() != 0;
+    boolean isIncomplete = input.position(section.start() + 2 * Long.BYTES).get() != 0;
     int shownCount = input.get();
     int omittedCount = input.getInt();
     var items = new ArrayList<ChartSummary.Item>(shownCount);
@@ -83,23 +84,28 @@ final class SectionBuilder {
     return new ChartSummary.Section(items, omittedCount, isIncomplete);
   }
 
-  /** Returns {@code section} with the next of {@code contents} in place of each item's. */
-  static ByteSpan replaceContents(ByteSpan section, Iterator<ByteSpan> contents) {
-    var replacements = new ArrayList<ByteSpan>();
-    int byteCount = section.getLength();
-    for (ChartSummary.Item item : decodeSection(section).items()) {
-      replacements.add(contents.next());
-      byteCount += replacements.getLast().getLength() - item.content().getLength();
-    }
-    if (replacements.isEmpty()) {
-      return section;
-    }
-    ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
-    ByteBuffer output =
-        ByteBuffer.allocate(byteCount).put(section.data(), section.start(), HEADER_BYTES);
-    input.position(section.start() + HEADER_BYTES);
-    replacements.forEach(content -> Candidate.copyItem(input, content, output));
-    return ByteSpan.of(output.put(input).array());
+  /**
+   * Returns the first time at which the shown items may change, whatever else {@code section} has.
+   */
+  static long readExpiry(ByteSpan section) {
+    return readTime(section, 0);
+  }
+
+  /** Returns the first time at which a candidate of {@code section} changes, even a hidden one. */
+  static long readNextChange(ByteSpan section) {
+    return readTime(section, Long.BYTES);
+  }
+
+  private static long readTime(ByteSpan section, int offset) {
+    return section.getLength() == 0
+        ? Long.MAX_VALUE
+        : ByteBuffer.wrap(section.data()).getLong(section.start() + offset);
+  }
+
+  /** Returns false if a candidate has changed by {@code asOf} other than by aging out. */
+  boolean tryRemoveExpired(long asOf) {
+    candidates.removeIf(candidate -> candidate.nextChange <= asOf && candidate.agesOut());
+    return candidates.stream().allMatch(candidate -> candidate.nextChange > asOf);
   }
 
   void markIncomplete() {
@@ -171,6 +177,7 @@ final class SectionBuilder {
     }
 
     ByteBuffer output = ByteBuffer.allocate(storedBytes);
+    writeExpiries(output);
     output
         .put((byte) (isIncomplete ? 1 : 0))
         .put((byte) shownCount)
@@ -182,6 +189,20 @@ final class SectionBuilder {
     }
     unshown.forEach(candidate -> candidate.write(0, output));
     return ByteSpan.of(output.array());
+  }
+
+  /** Only the latent reserves are the same on every path, so the others do not expire the chart. */
+  private void writeExpiries(ByteBuffer output) {
+    long expiresAt = Long.MAX_VALUE;
+    for (Candidate candidate : candidates) {
+      expiresAt = Math.min(expiresAt, candidate.nextChange);
+    }
+    long nextChange = expiresAt;
+    for (Candidate reserve : reserves) {
+      expiresAt = reserve.isLatent() ? Math.min(expiresAt, reserve.nextChange) : expiresAt;
+      nextChange = Math.min(nextChange, reserve.nextChange);
+    }
+    output.putLong(expiresAt).putLong(nextChange);
   }
 
   /** Keeps the newest candidates of each series, sorts them by series, and selects the reserves. */
@@ -209,7 +230,7 @@ final class SectionBuilder {
       boolean isRecent = recent.mayContain(candidate);
       if (candidate.getLastTime() >= oldestShownTime) {
         candidates.set(keptCount++, candidate);
-      } else if (isRecent || candidate.getLastTime() >= oldestSettledTime) {
+      } else if (isRecent || candidate.isLatent() || candidate.getLastTime() >= oldestSettledTime) {
         reserves.add(candidate);
       }
       int shownCount = candidate.getRole().getShownCount();

@@ -123,7 +123,11 @@ class ChartCompletenessTest {
 
       for (Fact fact : facts) {
         Concept concept = concepts.get(fact.getRecordId());
-        List<Fact> shown = listFacts(chart, concept.section());
+        // An item has a date in place of its start.
+        List<Fact> shown =
+            listFacts(chart, concept.section()).stream()
+                .map(item -> facts.get(Integer.parseInt(item.getRecordId().substring(1))))
+                .toList();
         if ((mayBeCurrent(fact, concept) || cited.contains(fact))
             && shown.stream().noneMatch(other -> other.getRecordId().equals(fact.getRecordId()))) {
           assertThat(shown)
@@ -261,9 +265,9 @@ class ChartCompletenessTest {
             List.of(),
             RecordFilter.EMPTY,
             new Environment(new TreeMap<>(), RULES, 1, version),
-            NOW,
-            ChartSummary.ItemEncoder.PLAIN)
-        .toSummary(ChartSummary.ItemEncoder.PLAIN);
+            NOW)
+        .getChart()
+        .decodeSummary();
   }
 
   private static List<Fact> listFacts(ChartSummary chart, ChartSection section) {
@@ -273,7 +277,7 @@ class ChartCompletenessTest {
   }
 
   private static Fact parseItem(ChartSummary.Item item) {
-    return item.content().parseMessage(Fact.parser());
+    return item.decodeFact();
   }
 
   private static CodeMap.Mapping.Builder createMapping(

@@ -39,6 +39,7 @@ final class NodeMetrics {
     FunctionCounter.builder("cireda.store.read.rows", runtime, _ -> Store.countReadRows())
         .register(meters);
     Gauge.builder("cireda.slow.responders", runtime::countSlowResponders).register(meters);
+    Gauge.builder("cireda.prepare.backlog", runtime::countUnpreparedClinicians).register(meters);
     new FileDescriptorMetrics().bindTo(meters);
     FunctionCounter.builder(
             "cireda.idle.sync.records", runtime, _ -> (double) IdleSyncCounter.getRecordCount())

@@ -21,7 +21,11 @@ public enum SyncStage {
   /** Rendering, signing, compressing and writing to the socket. */
   RENDER,
   /** Not of one sync: the apply loop's work on the entries of one commit. */
-  APPLY_ROUND;
+  APPLY_ROUND,
+  /** Of one slice at its replica, within {@link #ROWS}: from its commit until it has its charts. */
+  CHARTS,
+  /** Of one chart at its replica, within {@link #ASSEMBLE}, with the wait for a thread. */
+  CHART_DERIVATION;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final Timer timer =

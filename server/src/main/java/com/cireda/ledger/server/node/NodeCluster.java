@@ -20,7 +20,6 @@ import com.cireda.ledger.service.transaction.Cluster.Commit;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.SyncCommit;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -175,17 +174,5 @@ public final class NodeCluster implements Cluster {
     answers = List.of();
     reservation.reserveBytes(byteCount);
     return reader.get();
-  }
-
-  @Override
-  public OptionalLong watchChart(String memberId) {
-    PartitionReplica replica = replicas.findPartition(getCatalog().getPartition(memberId));
-    return replica == null || !replica.isCaughtUp()
-        ? OptionalLong.empty()
-        : OptionalLong.of(
-            replica
-                .getPartition()
-                .getChartWatches()
-                .watchChart(memberId, replica.getProgress().systemTime()));
   }
 }

@@ -33,6 +33,7 @@ import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.CatalogReplica;
+import com.cireda.ledger.server.replica.ChartWorkers;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.DiskReserve;
 import com.cireda.ledger.server.replica.LocalReader;
@@ -45,6 +46,7 @@ import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.sync.CacheLoader;
+import com.cireda.ledger.server.sync.MemberPreparer;
 import com.cireda.ledger.server.sync.SyncRowCollector;
 import com.cireda.ledger.server.sync.SyncRowPublisher;
 import com.cireda.ledger.server.sync.SyncSubmitter;
@@ -100,6 +102,7 @@ final class NodeServices implements NodeRuntime {
   private final LocalReplicas replicas;
   private final Reports reports;
   private final ResponderDelays responderDelays;
+  private final MemberPreparer preparer;
   private final BackgroundBudget budget = new BackgroundBudget();
   private final RulePreparation rulePreparation;
   private final Cluster cluster;
@@ -180,7 +183,8 @@ final class NodeServices implements NodeRuntime {
             backgroundThreads,
             new SyncRowPublisher(nodeId, syncRows, replicas, transport),
             new ImportFetcher(router::readRows, router::readLargeRows),
-            cacheStore::openCache);
+            cacheStore::openCache,
+            new ChartWorkers(Runtime.getRuntime().availableProcessors()));
     disks = new DiskReserve(data.getStoresPath(), data.getLogPath());
     var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget, disks);
     supervisor =
@@ -257,10 +261,12 @@ final class NodeServices implements NodeRuntime {
         () ->
             syncs.updateResponders(
                 router.assignPartitions(), Duration.ofMillis(budget.getApplyLagMillis())));
+    preparer = new MemberPreparer(replicas, this::hasSpareCapacity);
+    tasks.schedulePeriodicTask("preparer", MemberPreparer.STEP_DELAY, preparer::prepareMembers);
     tasks.schedulePeriodicTask(
         "cache-loader",
         Duration.ofMillis(50),
-        new CacheLoader(replicas, this::hasSpareCapacity)::loadCaches);
+        new CacheLoader(replicas, this::hasSpareCapacity, preparer)::loadCaches);
     tasks.schedulePeriodicTask(
         "member-cache",
         Duration.ofSeconds(1),
@@ -616,6 +622,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean lacksDiskSpace() {
     return !storage.listProblems().isEmpty();
+  }
+
+  @Override
+  public long countUnpreparedClinicians() {
+    return preparer.countBacklog();
   }
 
   @Override

@@ -25,7 +25,8 @@ public record ApplyContext(
     Executor backgroundWorkers,
     SyncRowSink rowSink,
     ImportReader importReader,
-    Function<Store, MemberCache> cacheOpener) {
+    Function<Store, MemberCache> cacheOpener,
+    ChartWorkers chartWorkers) {
   /** For replicas that keep no {@link MemberCache}. */
   public ApplyContext(
       int partitionCount,
@@ -41,7 +42,8 @@ public record ApplyContext(
         backgroundWorkers,
         rowSink,
         importReader,
-        CacheStore::discardCache);
+        CacheStore::discardCache,
+        new ChartWorkers(1));
   }
 
   /** For stores that are not this node's replicas. */

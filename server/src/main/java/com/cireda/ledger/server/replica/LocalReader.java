@@ -42,7 +42,7 @@ public record LocalReader(LocalReplicas replicas) {
                   + MAX_BATCH_BYTES
                   + " stored bytes at once; send fewer items in one request");
         }
-        results.add(read.execute(Objects.requireNonNull(targets.get(read.partition())).getStore()));
+        results.add(Objects.requireNonNull(targets.get(read.partition())).executeRead(read));
         byteCount += read.hasMemoryPermit() ? 0 : Row.countValueBytes(results.getLast());
       }
     } catch (StoreException _) {

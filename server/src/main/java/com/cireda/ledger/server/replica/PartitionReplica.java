@@ -1,14 +1,17 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.actions.SyncSlice;
 import com.cireda.ledger.engine.apply.ReplicaHost;
 import com.cireda.ledger.engine.apply.SliceQueue;
 import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.partition.ChartRows;
 import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.summary.EncodedChartRead;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
 import com.cireda.ledger.service.transaction.LedgerException;
@@ -25,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * One partition's queue of slices and the state machine that applies them in order. Its progress is
@@ -55,6 +59,7 @@ public final class PartitionReplica extends Replica {
   private final AtomicLong lastImportIndex = new AtomicLong();
 
   private final SliceQueue queue;
+  private final ChartResponder charts;
 
   /** Guarded by this. */
   private final IndexWaiters waiters = new IndexWaiters();
@@ -77,12 +82,25 @@ public final class PartitionReplica extends Replica {
             CHART_CACHE,
             context.cacheOpener().apply(store),
             store);
+    charts =
+        new ChartResponder(
+            partition.getCachedCharts(),
+            catalog,
+            context.chartWorkers(),
+            context.rowSink()::flushRows);
     queue = new SliceQueue(partition, catalog, new Host());
     initialIndex = store.getState().position().index();
   }
 
   public Partition getPartition() {
     return partition;
+  }
+
+  /** The replica must have reached the index of {@code read}. */
+  List<Row> executeRead(Read read) {
+    return read instanceof EncodedChartRead chart
+        ? charts.answerRead(chart)
+        : read.execute(getStore());
   }
 
   /** Waits, with one wake-up for all of them, until the replicas have applied {@code index}. */
@@ -231,16 +249,28 @@ public final class PartitionReplica extends Replica {
 
     @Override
     public void publishSyncRows(SliceTask task, List<byte[]> rows) {
-      if (task.gatewayId() != null && isServing()) {
-        context
-            .rowSink()
-            .addRows(
-                task.gatewayId(),
-                task.position().index(),
-                getStoreId(),
-                rows,
-                () -> queue.encodeRecentRows(task, rows));
+      String gatewayId = task.gatewayId();
+      if (gatewayId == null || !isServing()) {
+        return;
       }
+      long index = task.position().index();
+      Consumer<List<byte[]>> publisher =
+          pushed ->
+              context
+                  .rowSink()
+                  .addRows(
+                      gatewayId,
+                      index,
+                      getStoreId(),
+                      pushed,
+                      () -> queue.encodeRecentRows(task, rows));
+      SyncSlice sync = task.outline().findSync();
+      if (sync == null || !ChartRows.needsCharts(sync, task.position().systemTime(), rows)) {
+        publisher.accept(rows);
+        return;
+      }
+      charts.holdRows(index, sync, rows, publisher);
+      queue.expediteThrough(index);
     }
 
     @Override
@@ -307,6 +337,7 @@ public final class PartitionReplica extends Replica {
     @Override
     public void commit(Position position) {
       commitWrites(position, this);
+      charts.recordCommit(position);
     }
   }
 }

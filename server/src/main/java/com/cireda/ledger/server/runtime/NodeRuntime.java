@@ -102,6 +102,9 @@ public interface NodeRuntime {
   /** Counts the nodes whose rows have lately reached this gateway much later than the others'. */
   long countSlowResponders();
 
+  /** Counts the clinicians whose members wait for this node to build their cached state. */
+  long countUnpreparedClinicians();
+
   /** Returns the current load. Does not block. */
   BackgroundBudget getBackgroundBudget();
 

@@ -90,7 +90,8 @@ public final class PreemptibleThreads {
                 .toArray(CompletableFuture<?>[]::new)));
   }
 
-  static <T> T joinTask(CompletableFuture<T> task) {
+  /** Returns the result of {@code task}, or throws what it threw. */
+  public static <T> T joinTask(CompletableFuture<T> task) {
     try {
       return task.join();
     } catch (CompletionException e) {

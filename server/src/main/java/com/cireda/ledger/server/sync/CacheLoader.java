@@ -25,6 +25,8 @@ public final class CacheLoader {
 
   private final LocalReplicas replicas;
   private final BooleanSupplier hasSpareCapacity;
+  private final MemberPreparer preparer;
+  private long sweptActivationTime;
   private List<PartitionReplica> sweptReplicas = List.of();
   private long sweepStartNanos;
   private long sweptVisitCount;
@@ -34,7 +36,9 @@ public final class CacheLoader {
   private @Nullable String lastDeviceId;
 
   /** A request loads only what it needs, so reading ahead waits for {@code hasSpareCapacity}. */
-  public CacheLoader(LocalReplicas replicas, BooleanSupplier hasSpareCapacity) {
+  public CacheLoader(
+      LocalReplicas replicas, BooleanSupplier hasSpareCapacity, MemberPreparer preparer) {
+    this.preparer = preparer;
     this.hasSpareCapacity = hasSpareCapacity;
     this.replicas = replicas;
   }
@@ -57,16 +61,23 @@ public final class CacheLoader {
       return;
     }
     Catalog catalog = replicas.getCatalog().getCatalog();
-    catalog.getSchedule().drainChangedClinicians().forEach(id -> loadCaseload(catalog, id));
+    for (String clinicianId : catalog.getSchedule().drainChangedClinicians()) {
+      var _ = loadCaseload(catalog, clinicianId);
+      preparer.addChangedClinician(clinicianId);
+    }
+    long activationTime =
+        catalog.getEnvironments().get(catalog.getPosition().systemTime()).rulesActivatedAt();
     List<PartitionReplica> caughtUp =
         replicas.listPartitions().stream().filter(PartitionReplica::isCaughtUp).toList();
     if (!sweptReplicas.containsAll(caughtUp)
+        || activationTime != sweptActivationTime
         || System.nanoTime() - sweepStartNanos > SWEEP_INTERVAL.toNanos()) {
       sweepStartNanos = System.nanoTime();
       lastDeviceId = "";
       sweptVisitCount = 0;
     }
     sweptReplicas = caughtUp;
+    sweptActivationTime = activationTime;
     if (lastDeviceId != null) {
       long systemTime = catalog.getPosition().systemTime();
       List<Credential> devices =
@@ -74,6 +85,7 @@ public final class CacheLoader {
       for (Credential device : devices) {
         var _ = catalog.getCredentials().get(device.getKind(), device.getId(), systemTime);
         sweptVisitCount += loadCaseload(catalog, device.getClinicianId());
+        preparer.addClinician(device.getClinicianId());
       }
       exceedsCaches =
           sweptVisitCount > CatalogReplica.CACHE_SIZES.getMemberCount()

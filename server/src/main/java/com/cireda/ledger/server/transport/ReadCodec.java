@@ -10,7 +10,7 @@ import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.engine.storage.Table;
-import com.cireda.ledger.engine.summary.CheckpointRead;
+import com.cireda.ledger.engine.summary.EncodedChartRead;
 import com.cireda.ledger.engine.timeline.ChartRead;
 import com.cireda.ledger.engine.timeline.LegacyPageRead;
 import com.cireda.ledger.model.MemberUpdate;
@@ -60,7 +60,8 @@ public final class ReadCodec {
           item.setChartHolder(chart.holder())
               .setMaxBytes(chart.maxHeapBytes())
               .setAsOf(chart.asOf());
-      case CheckpointRead checkpoint -> encodeRead(checkpoint.whole()).setUsesCheckpoint(true);
+      case EncodedChartRead chart ->
+          item.setChartHolder(chart.memberId()).setAsOf(chart.asOf()).setEncodesChart(true);
       case LegacyPageRead page ->
           item.setChartHolder(page.holder()).setLegacyPageNumber(page.pageNumber());
       case MovedFactsRead moved ->
@@ -102,10 +103,10 @@ public final class ReadCodec {
           item.getMovedFacts().getEngineVersion());
     }
     if (item.hasChartHolder()) {
-      var whole =
-          new ChartRead(
+      return item.getEncodesChart()
+          ? new EncodedChartRead(item.getPartition(), item.getChartHolder(), item.getAsOf())
+          : new ChartRead(
               item.getPartition(), item.getChartHolder(), item.getMaxBytes(), item.getAsOf());
-      return item.getUsesCheckpoint() ? new CheckpointRead(whole) : whole;
     }
     if (item.hasInheritance()) {
       ReadBatch.Inheritance inheritance = item.getInheritance();

@@ -12,7 +12,8 @@ public interface RenderedVersions {
   /** Removes from {@code ids} those that it has, and keeps them until the reply is rendered. */
   void removeRendered(List<VersionId> ids);
 
-  default RenderedCharts getCharts() {
-    return RenderedCharts.NONE;
+  /** Whether the device holds the chart with {@code digest}, so that the reply omits it. */
+  default boolean isChartHeld(byte[] digest) {
+    return false;
   }
 }

@@ -1,8 +1,6 @@
 package com.cireda.ledger.service.advice;
 
 import com.cireda.ledger.engine.event.VersionId;
-import com.cireda.ledger.engine.partition.ChartWatches;
-import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.model.Credential;
 import com.cireda.ledger.model.RecommendationVersion;
@@ -14,7 +12,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Walks the devices, and reads the versions that each one's next sync would carry. */
@@ -22,7 +19,6 @@ public final class StandingVersions {
   private final Transactions transactions;
   private final boolean includesAllDevices;
   private String lastDeviceId = "";
-  private List<String> chartMemberIds = List.of();
 
   /** Unless it {@code includesAllDevices}, one that syncs through other nodes has no versions. */
   public StandingVersions(Cluster cluster, boolean includesAllDevices) {
@@ -48,7 +44,6 @@ public final class StandingVersions {
             .catalog()
             .getSchedule()
             .hasRecentSync(devices.getFirst().getClinicianId(), snapshot.asOf());
-    chartMemberIds = List.of();
     if (!includesAllDevices && !isOwnDevice) {
       return Collections.emptyIterator();
     }
@@ -59,7 +54,6 @@ public final class StandingVersions {
                 .getSchedule()
                 .listCaseload(devices.getFirst().getClinicianId(), snapshot.asOf())
                 .keySet());
-    chartMemberIds = isOwnDevice ? memberIds : List.of();
     Iterator<List<Row>> states =
         snapshot.streamRows(memberIds.stream().map(snapshot::planStateRead).toList());
     var ids = new ArrayList<VersionId>();
@@ -68,21 +62,5 @@ public final class StandingVersions {
     }
     ids.removeIf(needsContent.negate());
     return snapshot.streamVersions(ids);
-  }
-
-  /**
-   * Brings the charts of the last device up to date in {@code rendered}, if it syncs through this
-   * node. A chart of another node's partition is derived only once, for its checkpoint.
-   */
-  public void prepareCharts(Supplier<RenderedCharts> rendered) {
-    for (String memberId : chartMemberIds) {
-      long changedAt = transactions.getLocalSnapshot().cluster().watchChart(memberId).orElse(0);
-      var charts = new PackageCharts(transactions.getLocalSnapshot(), rendered.get());
-      charts.planChart(
-          memberId, new ChartWatches.Changes(changedAt, Long.MAX_VALUE, ByteSpan.EMPTY));
-      if (charts.needsReads()) {
-        var _ = charts.readSummary(memberId);
-      }
-    }
   }
 }

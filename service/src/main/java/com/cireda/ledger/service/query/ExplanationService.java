@@ -6,7 +6,6 @@ import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.PackageIds;
 import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.event.VersionId;
-import com.cireda.ledger.engine.partition.ChartWatches;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.storage.Read;
@@ -21,7 +20,6 @@ import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Withdrawal;
 import com.cireda.ledger.service.advice.AdviceAssembler;
 import com.cireda.ledger.service.advice.PackageCharts;
-import com.cireda.ledger.service.advice.RenderedCharts;
 import com.cireda.ledger.service.devices.DeviceSyncs;
 import com.cireda.ledger.service.paging.MemberLists;
 import com.cireda.ledger.service.paging.OrderedRows;
@@ -174,9 +172,9 @@ public final class ExplanationService {
         assembler.assemblePackage(
             memberId, FlatEvent.of(event), getClinicianId(snapshot, event), versions);
     if (view.issued().getHasChart()) {
-      var charts = new PackageCharts(snapshot.rewindTo(issuedAt), RenderedCharts.NONE);
-      charts.planChart(memberId, ChartWatches.Changes.ofUnknown(issuedAt));
-      view = charts.addChart(view, charts.readSummary(memberId));
+      var charts = new PackageCharts(snapshot.rewindTo(issuedAt));
+      charts.planChart(memberId, null);
+      view = charts.addChart(view, charts.readChart(memberId));
     }
     Credentials credentials = snapshot.catalog().getCredentials();
     int generation =

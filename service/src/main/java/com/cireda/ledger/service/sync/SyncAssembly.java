@@ -6,11 +6,11 @@ import com.cireda.ledger.engine.event.FlatRecommendation;
 import com.cireda.ledger.engine.event.FlatState;
 import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.event.VersionId;
-import com.cireda.ledger.engine.partition.ChartWatches;
+import com.cireda.ledger.engine.partition.ChartRows;
 import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
-import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.DeviceSync;
@@ -21,13 +21,11 @@ import com.cireda.ledger.model.Verdict;
 import com.cireda.ledger.service.advice.AdviceAssembler;
 import com.cireda.ledger.service.advice.Explainer;
 import com.cireda.ledger.service.advice.PackageCharts;
-import com.cireda.ledger.service.advice.RenderedCharts;
 import com.cireda.ledger.service.advice.RenderedVersions;
 import com.cireda.ledger.service.advice.VersionReader;
 import com.cireda.ledger.service.devices.Recalls;
 import com.cireda.ledger.service.devices.SavedActions;
 import com.cireda.ledger.service.transaction.ActionAuthors;
-import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.SyncCommit;
 import com.cireda.ledger.service.view.ActionView;
@@ -78,6 +76,7 @@ final class SyncAssembly {
   private final Recalls recalls;
   private final VersionReader versionReader;
   private final Explainer explainer;
+  private final RenderedVersions rendered;
   private final @Nullable PackageCharts charts;
   private final @Nullable PackageInputs inputs;
   private final List<SyncPlan.PlannedMember> members;
@@ -99,6 +98,7 @@ final class SyncAssembly {
     versionReader = new VersionReader(snapshot, commit.recentRows());
     explainer = new Explainer(snapshot, versionReader);
     this.snapshot = snapshot;
+    this.rendered = rendered;
     SyncService.Request request = plan.getRequest();
     deviceId = plan.getDeviceId();
     isUploadOnly = plan.isUploadOnly();
@@ -145,7 +145,7 @@ final class SyncAssembly {
       }
     }
     rendered.removeRendered(unreadVersionIds);
-    charts = request.includeCharts() ? planCharts(pushedRows, rendered.getCharts()) : null;
+    charts = request.includeCharts() ? planCharts(plan, pushedRows) : null;
     for (ActionView result : results) {
       if (result == null) {
         continue;
@@ -186,20 +186,27 @@ final class SyncAssembly {
     return (int) planned.stream().filter(SyncPlan.PlannedMember::isVisited).count();
   }
 
-  private PackageCharts planCharts(Map<Integer, List<byte[]>> pushedRows, RenderedCharts rendered) {
-    var planned = new PackageCharts(snapshot, rendered);
+  private PackageCharts planCharts(SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
+    int[] rowCounts = countRows(plan);
+    var planned = new PackageCharts(snapshot);
     for (SyncPlan.PlannedMember member : members) {
-      List<byte[]> rows = pushedRows.get(member.partition());
-      FlatEvent event = Objects.requireNonNull(events.get(member.memberId()));
-      if (event.hasPackage() && event.systemTime() == snapshot.asOf()) {
+      List<byte[]> rows = pushedRows.getOrDefault(member.partition(), List.of());
+      if (ChartRows.needsChart(
+          Objects.requireNonNull(events.get(member.memberId())), snapshot.asOf())) {
         planned.planChart(
             member.memberId(),
-            rows == null
-                ? ChartWatches.Changes.ofUnknown(snapshot.asOf())
-                : ChartWatches.readChanges(rows.getLast(), member.rowIndex()));
+            ChartRows.findChart(rows, rowCounts[member.partition()], member.rowIndex()));
       }
     }
     return planned;
+  }
+
+  /** Counts the rows that applying each partition's slice returns. The device's is the last. */
+  private int[] countRows(SyncPlan plan) {
+    int[] rowCounts = new int[snapshot.catalog().getPartitionCount()];
+    plan.getMembers().forEach(member -> rowCounts[member.partition()]++);
+    rowCounts[snapshot.catalog().getPartition(deviceId)]++;
+    return rowCounts;
   }
 
   /** Whether {@link #buildReply} reads a partition, or searches for probable matches. */
@@ -291,26 +298,18 @@ final class SyncAssembly {
       if (!event.hasPackage()) {
         return;
       }
-      PackageCharts memberCharts = charts;
-      ChartSummary summary = null;
-      try {
-        summary = charts == null ? null : charts.readSummary(memberId);
-      } catch (RuntimeException e) {
-        if (e instanceof LedgerException
-            || !snapshot.catalog().getSuspensions().isSuspended(memberId, snapshot.asOf())) {
-          throw e;
-        }
-        memberCharts = null; // The defect that suspended the member must not fail the others.
+      EncodedChart chart = charts == null ? null : charts.readChart(memberId);
+      if (chart != null && rendered.isChartHeld(chart.digest())) {
+        chart = chart.removeContent();
       }
       if (budget.tryAddPackage(
-          memberId,
-          event.countHeadBytes() + (charts == null ? 0 : charts.countBytes(memberId, summary)))) {
+          memberId, event.countHeadBytes() + (chart == null ? 0 : chart.itemBytes()))) {
         PackageView view =
             assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions());
         if (inputs != null) {
           view = view.withInputsDigest(inputs.computeDigest(view.advice().member()));
         }
-        packages.add(memberCharts == null ? view : memberCharts.addChart(view, summary));
+        packages.add(charts == null ? view : charts.addChart(view, chart));
       } else {
         long start = event.parsePackage().getVisits(0).getStart();
         visitsOmittedFrom = OptionalLong.of(Math.min(start, visitsOmittedFrom.orElse(start)));
@@ -369,17 +368,13 @@ final class SyncAssembly {
     return (int) (action.getSequence() - actions.getFirst().getSequence());
   }
 
-  /** The device's row follows those of the members. */
   private long findCursor(SyncPlan plan, Map<Integer, List<byte[]>> pushedRows) {
     int partition = snapshot.catalog().getPartition(deviceId);
     List<byte[]> rows = pushedRows.get(partition);
-    int rowIndex = 0;
-    for (SyncPlan.PlannedMember member : plan.getMembers()) {
-      rowIndex += member.partition() == partition ? 1 : 0;
-    }
     return rows == null
         ? new SavedActions(snapshot, deviceId).readCursor()
-        : Messages.parse(DeviceSync.parser(), rows.get(rowIndex)).getAcknowledgedThrough();
+        : Messages.parse(DeviceSync.parser(), rows.get(countRows(plan)[partition] - 1))
+            .getAcknowledgedThrough();
   }
 
   /** A clinician learns nothing about the patients of the device's earlier clinicians. */

@@ -5,7 +5,6 @@ import com.cireda.ledger.engine.catalog.Catalog;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -95,14 +94,6 @@ public interface Cluster {
    * rendered. The rows that it reads are reserved without this call.
    */
   default void reserveMemory(long byteCount) {}
-
-  /**
-   * Returns a system time after which the member's chart has not changed, if this node has a
-   * replica of it. Later syncs then report the same time until the chart changes.
-   */
-  default OptionalLong watchChart(String memberId) {
-    return OptionalLong.empty();
-  }
 
   /** Frees what the calling request has reserved, once it has dropped those rows. */
   default void releaseMemory() {}

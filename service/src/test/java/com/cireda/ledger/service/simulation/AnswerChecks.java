@@ -238,7 +238,7 @@ record AnswerChecks(Coverage coverage) {
         checkChart(
             model,
             view.advice().member().getMemberId(),
-            view.chart().summary(),
+            view.chart().chart().decodeSummary(),
             reply.systemTime());
       }
     }
@@ -282,7 +282,6 @@ record AnswerChecks(Coverage coverage) {
       coverage.recordSituation("disputed finding");
       assertThat(chart.sections().get(ChartSection.VITALS).isIncomplete()).isTrue();
     }
-    coverage.recordSituation(chart.validity().asOf() < time ? "cached chart" : "new chart");
     findings.forEach(saved ->
         coverage.recordSituation(
             saved.action().getMemberId().equals(memberId) ? "finding" : "merged finding"));

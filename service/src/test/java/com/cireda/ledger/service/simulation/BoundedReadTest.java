@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.engine.patient.PatientStatement;
 import com.cireda.ledger.engine.storage.Read;
-import com.cireda.ledger.engine.summary.CheckpointRead;
 import com.cireda.ledger.engine.timeline.ChartMemory;
 import com.cireda.ledger.engine.timeline.ChartRead;
 import com.cireda.ledger.engine.timeline.RecordKey;
@@ -29,7 +28,6 @@ import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
-import com.cireda.ledger.service.transaction.SyncCommit;
 import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.HeldPackage;
 import com.cireda.ledger.service.view.MatchCandidate;
@@ -38,7 +36,6 @@ import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -56,8 +53,6 @@ class BoundedReadTest {
   /** The free bytes of {@link ChartMemory#READS} at each read of a large chart. */
   private final List<Integer> freeChartBytes = new ArrayList<>();
 
-  private boolean areRowsLate;
-
   private final Ledger measured =
       new Ledger(
           Reflection.newProxy(
@@ -70,10 +65,6 @@ class BoundedReadTest {
                   var field = ChartMemory.class.getDeclaredField("freeBytes");
                   field.setAccessible(true);
                   freeChartBytes.add(((Semaphore) field.get(ChartMemory.READS)).availablePermits());
-                } else if (method.getName().equals("submitSync") && areRowsLate) {
-                  return gateway
-                      .submitSync((Proposal) arguments[0])
-                      .thenApply(sync -> new SyncCommit(sync.commit(), Map.of(), (_, _) -> null));
                 }
                 return method.invoke(gateway, arguments);
               }));
@@ -248,28 +239,6 @@ class BoundedReadTest {
     assertThatThrownBy(() -> RecordGroups.trackGroups(retractions, entries))
         .hasMessageContaining("more than 200000 stored rows");
     assertThat(scenario.cluster.getReadCount()).isEqualTo(readCount);
-  }
-
-  /** Rows are late under overload, so these derivations deepen it. */
-  @Test
-  @KnownIssue(value = "RD29", failure = "the derivations after late rows")
-  void lateRowsDeriveNoUnchangedChart() {
-    scenario.enrollMember("member");
-    scenario.ingestFacts("member", "d order rx:860975 30");
-    Principal device = scenario.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
-    var charts = new InMemoryCharts();
-
-    assertThat(countDerivations(device, charts)).isEqualTo(1);
-    assertThat(countDerivations(device, charts)).isZero();
-    areRowsLate = true;
-    assertThat(countDerivations(device, charts)).as("the derivations after late rows").isZero();
-  }
-
-  private long countDerivations(Principal device, InMemoryCharts charts) {
-    reads.clear();
-    var request = new SyncService.Request(List.of(), List.of(), true).withCharts(true);
-    assertThat(measured.getSync().syncDevice(device, request, charts).packages()).hasSize(1);
-    return reads.stream().filter(CheckpointRead.class::isInstance).count();
   }
 
   private Page<MatchCandidate> readFirstPage(long asOf) {

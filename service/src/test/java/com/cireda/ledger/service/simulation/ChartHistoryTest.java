@@ -3,28 +3,22 @@ package com.cireda.ledger.service.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.engine.rules.FactNotation;
+import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Row;
-import com.cireda.ledger.engine.summary.ChartDerivation;
 import com.cireda.ledger.engine.summary.ChartSection;
 import com.cireda.ledger.engine.summary.ChartSummary;
-import com.cireda.ledger.engine.summary.ChartSummary.ItemEncoder;
-import com.cireda.ledger.engine.summary.CheckpointRead;
-import com.cireda.ledger.engine.timeline.ChartRead;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Visit;
-import com.cireda.ledger.service.advice.PackageCharts;
-import com.cireda.ledger.service.api.Ledger;
+import com.cireda.ledger.service.simulation.ObservedCharts.Path;
 import com.cireda.ledger.service.sync.SyncService;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;
-import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.SyncReply;
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.reflect.Reflection;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -59,14 +53,15 @@ class ChartHistoryTest {
 
   private final ScenarioLedger scenario = new ScenarioLedger();
   private final Cluster gateway = scenario.cluster.connectGateway(_ -> {});
-  private final InMemoryCharts charts = new InMemoryCharts();
+  private final ObservedCharts charts = new ObservedCharts();
+  private final ObservedCharts disturbedCharts = new ObservedCharts();
+  private final Random disturbances = new Random(1);
   private final List<Fact> sentFacts = new ArrayList<>();
-  private final Multiset<String> pathCounts = HashMultiset.create();
+  private final Multiset<Path> pathCounts = charts.pathCounts;
   private final Principal device =
       scenario.ledger.getAccess().putDevice(Principal.ROOT, "tablet", "nurse").principal();
 
-  /** What the last sync read for its chart. */
-  private long readBytes;
+  private long lastSyncTime;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
@@ -100,8 +95,7 @@ class ChartHistoryTest {
       }
     }
 
-    assertThat(pathCounts.elementSet())
-        .contains("cached", "extended", "checkpoint", "checkpoint and chart", "chart");
+    assertThat(pathCounts.elementSet()).contains(Path.values());
   }
 
   @Test
@@ -132,7 +126,7 @@ class ChartHistoryTest {
       var _ = syncAndCompareChart(step);
     }
 
-    assertThat(pathCounts.elementSet()).contains("extended", "checkpoint");
+    assertThat(pathCounts.elementSet()).contains(Path.EXTENDED, Path.CHECKPOINT);
   }
 
   /** The facts have few concepts and times, so that revisions often hide and reveal others. */
@@ -164,16 +158,16 @@ class ChartHistoryTest {
       }
       scenario.ingestBatch("clinic", List.of(fact.build()), OptionalLong.empty());
       if (step % 100 == 99) {
-        charts.states.clear();
+        charts.entries.clear();
       }
       var _ = syncAndCompareChart(step);
     }
     // The others follow a cleared cache, or a compaction of the chart.
-    assertThat(pathCounts.count("extended")).isGreaterThan(285);
+    assertThat(pathCounts.count(Path.EXTENDED)).isGreaterThan(285);
   }
 
   @Test
-  void aColdGatewayReadsLittleOfTenYears() {
+  void aDerivationReadsLittleOfTenYears() {
     scenario.enrollMember("m");
     var byteCounts = new ArrayList<Long>();
     for (int month = 0; month < 120; month++) {
@@ -186,14 +180,14 @@ class ChartHistoryTest {
       }
       scenario.ingestBatch("clinic", weights, OptionalLong.empty());
       advanceClock(30);
-      charts.states.clear();
+      charts.removeEntry(MemberCache.Kind.CHART, "m");
       var _ = syncChart();
-      byteCounts.add(readBytes);
+      byteCounts.add(charts.checkpointBytes);
     }
 
     long wholeBytes = Row.countValueBytes(readLatest().readChart("m", chart -> chart.toRows()));
     assertThat(byteCounts.subList(108, 120)).allMatch(byteCount -> byteCount < wholeBytes / 8);
-    assertThat(pathCounts.count("checkpoint and chart")).isZero();
+    assertThat(pathCounts.count(Path.CHECKPOINT)).isGreaterThan(80);
   }
 
   /** Long texts bring an archiving of readings within reach of a few thousand. */
@@ -213,14 +207,14 @@ class ChartHistoryTest {
       }
       scenario.ingestBatch("clinic", weights, OptionalLong.empty());
 
-      assertThat(syncChart().sections().get(ChartSection.VITALS).items())
+      assertThat(syncChart().decodeSummary().sections().get(ChartSection.VITALS).items())
           .map(item -> ChartModel.parseItem(item).getRecordId())
           .isEqualTo(weights.reversed().stream().limit(3).map(Fact::getRecordId).toList());
     }
 
-    assertThat(pathCounts.count("checkpoint")).isGreaterThan(30);
+    assertThat(pathCounts.count(Path.CHECKPOINT)).isGreaterThan(30);
     // Three times before the first checkpoint, and once after the archiving.
-    assertThat(pathCounts.count("chart")).isEqualTo(4);
+    assertThat(pathCounts.count(Path.WHOLE_CHART)).isEqualTo(4);
   }
 
   private Fact generateFact(Random random) {
@@ -290,59 +284,40 @@ class ChartHistoryTest {
     return new Transactions(gateway, null).beginRead(Principal.ROOT, OptionalLong.empty());
   }
 
+  /** Also compares the expiry, and checks that no chart has changed before its own. */
   private ChartSummary syncAndCompareChart(int step) {
-    ChartSummary actual = syncChart();
-    Snapshot snapshot = readLatest();
-    var whole =
-        new ChartDerivation(snapshot.getEnvironment(), snapshot.asOf(), ItemEncoder.PLAIN, null);
-    assertThat(actual.sections())
-        .as("step %d", step)
-        .isEqualTo(
-            snapshot
-                .readChart("m", whole::deriveFromChart)
-                .toSummary(ItemEncoder.PLAIN)
-                .sections());
-    return actual;
+    EncodedChart actual = syncChart();
+    if (disturbances.nextInt(4) == 0) {
+      disturbedCharts.disturbCache("m", disturbances);
+    }
+    for (EncodedChart other :
+        List.of(
+            disturbedCharts.readChart(scenario, "m", lastSyncTime),
+            ObservedCharts.deriveChart(scenario, "m", lastSyncTime))) {
+      assertThat(actual.decodeSummary()).as("step %d", step).isEqualTo(other.decodeSummary());
+      assertThat(actual.toRow()).as("step %d", step).isEqualTo(other.toRow());
+    }
+    assertThat(actual.expiresAt()).isGreaterThan(lastSyncTime);
+    if (step % 5 == 0) {
+      long laterTime = Math.min(actual.expiresAt() - 1, lastSyncTime + 1000 * FactNotation.DAY);
+      assertThat(ObservedCharts.deriveChart(scenario, "m", laterTime).content())
+          .as("step %d, before the expiry", step)
+          .isEqualTo(actual.content());
+    }
+    return actual.decodeSummary();
   }
 
-  private ChartSummary syncChart() {
-    var sources = new ArrayList<String>();
-    readBytes = 0;
-    Cluster observed =
-        Reflection.newProxy(
-            Cluster.class,
-            (proxy, method, arguments) -> {
-              Object result = method.invoke(gateway, arguments);
-              if (method.getName().equals("readRows")) {
-                recordRead(((List<?>) arguments[1]).getFirst(), result, sources);
-              }
-              return result;
-            });
+  /** A random replica of the cluster answers the sync. */
+  private EncodedChart syncChart() {
     SyncReply reply =
-        new Ledger(observed)
+        scenario
+            .ledger
             .getSync()
             .syncDevice(
-                device,
-                new SyncService.Request(List.of(), List.of(), true).withCharts(true),
-                charts);
-    ChartSummary chart = reply.packages().getFirst().chart().summary();
-    String unread = chart.validity().asOf() < reply.systemTime() ? "cached" : "extended";
-    pathCounts.add(sources.isEmpty() ? unread : String.join(" and ", sources));
-    if (!charts.checkpoints.isEmpty()) {
-      var proposal = new Proposal();
-      PackageCharts.planCheckpoint(
-          proposal, gateway.getCatalog(), "m", charts.checkpoints.remove("m"));
-      var _ = gateway.commitUnconditional(proposal);
-    }
+                device, new SyncService.Request(List.of(), List.of(), true).withCharts(true));
+    lastSyncTime = reply.systemTime();
+    EncodedChart chart = reply.packages().getFirst().chart().chart();
+    assertThat(charts.readChart(scenario, "m", lastSyncTime).toRow()).isEqualTo(chart.toRow());
     return chart;
-  }
-
-  private void recordRead(Object read, Object answers, List<String> sources) {
-    if (read instanceof CheckpointRead || read instanceof ChartRead) {
-      List<Row> rows =
-          ((List<?>) ((List<?>) answers).getFirst()).stream().map(Row.class::cast).toList();
-      sources.add(CheckpointRead.hasCheckpoint(rows) ? "checkpoint" : "chart");
-      readBytes += Row.countValueBytes(rows);
-    }
   }
 }

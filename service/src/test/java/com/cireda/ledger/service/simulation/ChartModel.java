@@ -41,12 +41,22 @@ record ChartModel(RuleBundle rules, long time) {
       assertThat(shown.values())
           .as("the groups of %s", section)
           .containsExactlyInAnyOrderElementsOf(
-              groups.stream().map(this::selectShown).filter(group -> !group.isEmpty()).toList());
+              groups.stream()
+                  .map(this::selectShown)
+                  .filter(group -> !group.isEmpty())
+                  .map(ChartModel::removeUnsentFields)
+                  .toList());
     }
   }
 
+  private static Set<Fact> removeUnsentFields(Set<Fact> facts) {
+    return facts.stream()
+        .map(fact -> parseItem(new ChartSummary.Item(fact, 0, false)))
+        .collect(Collectors.toSet());
+  }
+
   static Fact parseItem(ChartSummary.Item item) {
-    return item.content().parseMessage(Fact.parser()).toBuilder().clearCodeName().build();
+    return item.decodeFact().toBuilder().clearCodeName().build();
   }
 
   private Set<Fact> selectShown(List<Fact> group) {

@@ -66,9 +66,7 @@ class MergedMemberTest {
             .ledger
             .getSync()
             .syncDevice(
-                device,
-                new SyncService.Request(List.of(), List.of(), true).withCharts(true),
-                new InMemoryCharts())
+                device, new SyncService.Request(List.of(), List.of(), true).withCharts(true))
             .packages()
             .getFirst()
             .issued()

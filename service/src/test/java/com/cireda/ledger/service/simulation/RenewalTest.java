@@ -236,8 +236,7 @@ class RenewalTest {
   }
 
   private static RenewalOffer.TaggedPackage tagPackage(PackageView view) {
-    long expiresAt =
-        view.chart() == null ? Long.MAX_VALUE : view.chart().summary().validity().validUntil();
+    long expiresAt = view.chart() == null ? Long.MAX_VALUE : view.chart().chart().expiresAt();
     return new RenewalOffer.TaggedPackage(
         view.issued().getPackageId(),
         ContentTag.encodeTag(view.inputsDigest(), view.getSystemTime(), expiresAt));
@@ -260,7 +259,7 @@ class RenewalTest {
         view.chart() == null
             ? List.of()
             : List.of(
-                view.chart().summary().sections(),
+                view.chart().chart().decodeSummary().sections(),
                 Maps.transformValues(view.chart().stalenesses(), RenewalTest::listReasons)));
   }
 

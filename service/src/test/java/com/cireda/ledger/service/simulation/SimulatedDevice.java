@@ -30,7 +30,6 @@ final class SimulatedDevice {
   private final List<PackageView> packagesOfAllDevices;
   private final List<Action> actions = new ArrayList<>();
   private final Map<String, PackageView> heldByMember = new TreeMap<>();
-  private final InMemoryCharts charts = new InMemoryCharts();
   private int acknowledgedCount;
 
   SimulatedDevice(
@@ -71,7 +70,7 @@ final class SimulatedDevice {
     String deviceId = principal.id();
     client
         .executeWrite(
-            ledger -> ledger.getSync().syncDevice(principal, request, charts),
+            ledger -> ledger.getSync().syncDevice(principal, request),
             model -> model.validateSync(deviceId, request.actions()),
             (model, time) -> model.applySync(deviceId, request, time))
         .ifPresent(reply -> acceptReply(request, reply));
@@ -133,7 +132,7 @@ final class SimulatedDevice {
   }
 
   private static Map<ChartSection, ChartSummary.Section> listSections(PackageView view) {
-    return view.chart() == null ? Map.of() : view.chart().summary().sections();
+    return view.chart() == null ? Map.of() : view.chart().chart().decodeSummary().sections();
   }
 
   /** A retraction cites its finding's package, so a later split makes it a conflict. */

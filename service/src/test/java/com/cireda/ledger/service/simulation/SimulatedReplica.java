@@ -1,16 +1,21 @@
 package com.cireda.ledger.service.simulation;
 
 import com.cireda.ledger.engine.Position;
+import com.cireda.ledger.engine.actions.SyncSlice;
 import com.cireda.ledger.engine.apply.ReplicaHost;
 import com.cireda.ledger.engine.apply.SliceOutline;
 import com.cireda.ledger.engine.apply.SliceQueue;
 import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.engine.chart.ChartCache;
 import com.cireda.ledger.engine.evaluation.DueMemberScanner;
+import com.cireda.ledger.engine.freshness.Environment;
+import com.cireda.ledger.engine.partition.ChartRows;
 import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
+import com.cireda.ledger.engine.summary.EncodedChart;
+import com.cireda.ledger.engine.summary.EncodedChartRead;
 import com.cireda.ledger.model.Recomputation;
 import com.cireda.ledger.model.Slice;
 import java.nio.ByteBuffer;
@@ -110,7 +115,12 @@ final class SimulatedReplica implements ReplicaHost {
 
   List<Row> readRows(long index, Read read) {
     advanceTo(index);
-    return read.execute(store);
+    return read instanceof EncodedChartRead chart
+        ? EncodedChartRead.encodeAnswer(
+            partition
+                .getCachedCharts()
+                .findOrDeriveChart(chart.memberId(), getEnvironment(chart.asOf()), chart.asOf()))
+        : read.execute(store);
   }
 
   /** Returns the members that background recomputation would propose. */
@@ -164,11 +174,33 @@ final class SimulatedReplica implements ReplicaHost {
     if (!publishedRows.containsKey(index)) {
       advanceTo(index);
     }
-    return publishedRows.get(index);
+    List<byte[]> rows = publishedRows.get(index);
+    var sync = new SyncSlice(cluster.getLog().getEntry(index).slices().get(number).toByteArray());
+    if (rows == null || !ChartRows.needsCharts(sync, getSystemTime(index), rows)) {
+      return rows;
+    }
+    advanceTo(index);
+    long systemTime = getSystemTime(index);
+    return ChartRows.appendCharts(
+        sync,
+        systemTime,
+        rows,
+        id -> {
+          EncodedChart chart =
+              partition.getCachedCharts().findChart(id, getEnvironment(systemTime), systemTime);
+          cluster.getCoverage().recordSituation(chart == null ? "new chart" : "cached chart");
+          return chart;
+        });
+  }
+
+  private Environment getEnvironment(long systemTime) {
+    return node.getCatalog().getEnvironments().get(systemTime);
   }
 
   void loadHead(String memberId) {
-    partition.loadHead(memberId, getSystemTime(getAppliedIndex()));
+    long appliedTime = getSystemTime(getAppliedIndex());
+    partition.loadHead(memberId, appliedTime);
+    partition.prepareMember(node.getCatalog(), appliedTime, memberId);
   }
 
   @Override

@@ -125,7 +125,14 @@ final class VisitScenario {
     List<ChartSection> listIncompleteSections(String memberId) {
       return Stream.of(ChartSection.values())
           .filter(section ->
-              packages.get(memberId).chart().summary().sections().get(section).isIncomplete())
+              packages
+                  .get(memberId)
+                  .chart()
+                  .chart()
+                  .decodeSummary()
+                  .sections()
+                  .get(section)
+                  .isIncomplete())
           .toList();
     }
 

@@ -8,7 +8,6 @@ import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.UnknownRecords;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
-import com.cireda.ledger.service.advice.RenderedCharts;
 import com.cireda.ledger.service.advice.RenderedVersions;
 import com.cireda.ledger.service.view.Advice;
 import com.cireda.ledger.service.view.ChartView;
@@ -27,14 +26,12 @@ import java.util.Map;
  * freshness objects, so each is rendered once. Not thread-safe.
  */
 public final class AdviceWriter implements RenderedVersions {
-  private final JsonCharts cachedCharts;
   private final JsonVersions cachedVersions;
   private final IdentityHashMap<Object, JsonFragment> sharedFragments = new IdentityHashMap<>();
 
   private final Map<VersionId, JsonFragment> versionFragments = new HashMap<>();
 
-  public AdviceWriter(JsonVersions cachedVersions, JsonCharts cachedCharts) {
-    this.cachedCharts = cachedCharts;
+  public AdviceWriter(JsonVersions cachedVersions) {
     this.cachedVersions = cachedVersions;
   }
 
@@ -43,11 +40,6 @@ public final class AdviceWriter implements RenderedVersions {
   public void removeRendered(List<VersionId> ids) {
     cachedVersions.findFragments(ids, versionFragments);
     ids.removeIf(versionFragments::containsKey);
-  }
-
-  @Override
-  public RenderedCharts getCharts() {
-    return cachedCharts.getCache();
   }
 
   /** Writes a package's payload, as it is signed. */
@@ -67,7 +59,7 @@ public final class AdviceWriter implements RenderedVersions {
       json.putObject(
           "chart",
           _ ->
-              cachedCharts.writeChart(
+              JsonCharts.writeChart(
                   json,
                   chart,
                   (_, staleness) -> putShared(json, staleness, AdviceWriter::writeStaleness)));

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.json;
 
+import com.cireda.ledger.engine.summary.WireFacts;
 import com.ethlo.time.DateTime;
 import com.ethlo.time.ITU;
 import java.time.DateTimeException;
@@ -16,8 +17,6 @@ import java.util.concurrent.TimeUnit;
 public final class Times {
   private static final int MAX_DATE_LENGTH = "2026-03-05".length();
   private static final long MICROS_PER_SECOND = 1_000_000;
-  private static final long MIN_MICROS = toMicros(Instant.parse("0001-01-01T00:00:00Z"));
-  private static final long MAX_MICROS = toMicros(Instant.parse("9999-12-31T23:59:59.999999Z"));
   private static final Duration MAX_DURATION = Duration.ofDays(3650);
 
   /** The days that a partial date covers; {@code end} is exclusive. */
@@ -39,7 +38,7 @@ public final class Times {
       // ITU refuses -00:00, by which RFC 3339 states a time in UTC whose local offset is unknown.
       String normalized = text.endsWith("-00:00") ? text.replace("-00:00", "Z") : text;
       long micros = toMicros(ITU.parseDateTime(normalized).toInstant());
-      if (micros < MIN_MICROS || micros > MAX_MICROS) {
+      if (micros != clampTime(micros)) {
         throw new InvalidValueException("must be within the years 0001 to 9999 in UTC");
       }
       return micros;
@@ -103,7 +102,7 @@ public final class Times {
 
   /** Returns the nearest time in the years 0001 to 9999. A rule's timer can fall outside them. */
   public static long clampTime(long micros) {
-    return Math.clamp(micros, MIN_MICROS, MAX_MICROS);
+    return WireFacts.clampTime(micros);
   }
 
   static OffsetDateTime toDateTime(long micros) {

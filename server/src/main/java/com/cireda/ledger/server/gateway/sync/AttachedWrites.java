@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import com.cireda.ledger.engine.summary.WireFacts;
 import com.cireda.ledger.model.ReadNotice;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.ActionJson;
@@ -43,7 +44,7 @@ record AttachedWrites(List<ReadNotice> readNotices, @Nullable AccessRequest acce
     var wire = Wire.IncrementalReply.AccessResult.newBuilder();
     try {
       AccessRequest.Result result = access.grantAccess(ledger, request);
-      WireMessages.setIfNotEmpty(result.memberId(), wire::setMemberId);
+      WireFacts.setIfNotEmpty(result.memberId(), wire::setMemberId);
       result
           .visits()
           .forEach(visit ->

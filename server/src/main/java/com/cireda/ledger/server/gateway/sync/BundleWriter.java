@@ -3,12 +3,11 @@ package com.cireda.ledger.server.gateway.sync;
 import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireWriter;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
-import com.cireda.ledger.service.advice.RenderedCharts;
 import com.cireda.ledger.service.advice.RenderedVersions;
 import com.cireda.ledger.service.sync.ContentTag;
 import com.cireda.ledger.service.view.PackageView;
@@ -45,23 +44,20 @@ final class BundleWriter implements RenderedVersions {
       ByteSpan fields, List<Insertion> insertions, ByteSpan chart, int byteCount, byte[] digest) {}
 
   private final CompactVersions versions;
-  private final CompactCharts.Reply charts;
   private final Map<VersionId, byte[]> foundVersions = HashMap.newHashMap(96);
   private final Map<Long, Integer> heldIndexes = new HashMap<>();
   private final MessageDigest digest = CompactFormat.createDigest();
 
-  BundleWriter(CompactVersions versions, CompactCharts cachedCharts, List<Long> heldDigests) {
+  BundleWriter(CompactVersions versions, List<Long> heldDigests) {
     this.versions = versions;
     for (int index = 0; index < heldDigests.size(); index++) {
       heldIndexes.put(heldDigests.get(index), index);
     }
-    charts =
-        cachedCharts.new Reply(heldDigests.isEmpty() ? null : digest -> findHeld(digest) != null);
   }
 
   @Override
-  public RenderedCharts getCharts() {
-    return charts;
+  public boolean isChartHeld(byte[] chartDigest) {
+    return findHeld(chartDigest) != null;
   }
 
   @Override
@@ -100,7 +96,7 @@ final class BundleWriter implements RenderedVersions {
       PackageEncoder encoder = PackageEncoder.createAbridging(group);
       var entries = new ArrayList<Entry>(group.size());
       for (PackageView view : group) {
-        CompactCharts.Rendering chart = findChart(view);
+        EncodedChart chart = findChart(view);
         ByteString tag =
             Wire.Package.newBuilder()
                 .setContentTag(computeContentTag(view, chart))
@@ -123,7 +119,7 @@ final class BundleWriter implements RenderedVersions {
   }
 
   /** A package that lacks its requested chart expires at once. */
-  private static long computeContentTag(PackageView view, CompactCharts.@Nullable Rendering chart) {
+  private static long computeContentTag(PackageView view, @Nullable EncodedChart chart) {
     long expiresAt =
         chart != null ? chart.expiresAt() : view.issued().getHasChart() ? 0 : Long.MAX_VALUE;
     return ContentTag.encodeTag(view.inputsDigest(), view.getSystemTime(), expiresAt);
@@ -137,14 +133,12 @@ final class BundleWriter implements RenderedVersions {
         .build();
   }
 
-  private CompactCharts.@Nullable Rendering findChart(PackageView view) {
-    return view.chart() == null
-        ? null
-        : charts.renderChart(view.advice().member().getMemberId(), view.chart());
+  private static @Nullable EncodedChart findChart(PackageView view) {
+    return view.chart() == null ? null : view.chart().chart();
   }
 
   private Entry createEntry(
-      ByteSpan payload, PackageView view, CompactCharts.@Nullable Rendering chart, long heldTime) {
+      ByteSpan payload, PackageView view, @Nullable EncodedChart chart, long heldTime) {
     digest.update(payload.data(), payload.start(), payload.getLength());
     digest.update(digest.digest());
     var fields = new WireWriter(payload.getLength() + 64);

@@ -1,8 +1,9 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfNotEmpty;
-import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfPositive;
+import static com.cireda.ledger.engine.summary.WireFacts.setIfNotEmpty;
+import static com.cireda.ledger.engine.summary.WireFacts.setIfPositive;
 
+import com.cireda.ledger.engine.summary.WireFacts;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Verdict;
 import com.cireda.ledger.protocol.Wire;
@@ -154,10 +155,10 @@ final class CompactReplyWriter {
     Wire.FactChange.Builder wire =
         Wire.FactChange.newBuilder().setChange(Wire.FactChange.Kind.valueOf(change.kind().name()));
     if (change.before() != null) {
-      wire.setBefore(WireMessages.encodeFact(change.before()));
+      wire.setBefore(WireFacts.encodeFact(change.before()));
     }
     if (change.after() != null) {
-      wire.setAfter(WireMessages.encodeFact(change.after()));
+      wire.setAfter(WireFacts.encodeFact(change.after()));
     }
     return wire.build();
   }

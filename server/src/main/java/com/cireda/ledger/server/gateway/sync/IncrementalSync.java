@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.model.SigningKeys;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
@@ -123,8 +124,8 @@ public final class IncrementalSync {
     return List.of(
         ByteString.copyFrom(digest.digest()),
         view.chart() == null
-            ? Map.of()
-            : Objects.requireNonNull(view.chart().summary()).sections());
+            ? ByteSpan.EMPTY
+            : Objects.requireNonNull(view.chart().chart()).content());
   }
 
   /** The renewed packages count, so that a resumed download is compressed like its first part. */

@@ -4,13 +4,9 @@ import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.storage.ByteCache;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
-import com.cireda.ledger.server.gateway.format.CheckpointQueue;
-import com.cireda.ledger.server.gateway.format.JsonCharts;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
-import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.service.advice.RenderedVersions;
 import com.cireda.ledger.service.advice.StandingVersions;
-import com.cireda.ledger.service.transaction.Cluster;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,25 +26,9 @@ public final class VersionCache {
   private static final long RESERVED_HEAP_BYTES = 768 << 20;
 
   /** A representation that no client uses takes almost no memory. */
-  private record Generation(
-      long divergenceCount,
-      JsonVersions json,
-      CompactVersions compact,
-      JsonCharts jsonCharts,
-      CompactCharts compactCharts,
-      CheckpointQueue checkpoints) {
+  private record Generation(long divergenceCount, JsonVersions json, CompactVersions compact) {
     Generation(long divergenceCount) {
-      this(divergenceCount, new CheckpointQueue());
-    }
-
-    Generation(long divergenceCount, CheckpointQueue checkpoints) {
-      this(
-          divergenceCount,
-          new JsonVersions(createCache(4)),
-          new CompactVersions(createCache(5)),
-          new JsonCharts(createCache(10), checkpoints),
-          new CompactCharts(createCache(6), createCache(100), checkpoints),
-          checkpoints);
+      this(divergenceCount, new JsonVersions(createCache(4)), new CompactVersions(createCache(5)));
     }
 
     static ByteCache createCache(int heapDivisor) {
@@ -76,15 +56,13 @@ public final class VersionCache {
   /** Call it before the reply's rows are read, so that they cannot enter a later generation. */
   public AdviceWriter createWriter() {
     writerCount.increment();
-    Generation generation = getGeneration();
-    return new AdviceWriter(generation.json(), generation.jsonCharts());
+    return new AdviceWriter(getGeneration().json());
   }
 
   /** The same for the compact representation. */
   BundleWriter createBundleWriter(List<Long> heldDigests) {
     writerCount.increment();
-    Generation generation = getGeneration();
-    return new BundleWriter(generation.compact(), generation.compactCharts(), heldDigests);
+    return new BundleWriter(getGeneration().compact(), heldDigests);
   }
 
   /**
@@ -110,17 +88,7 @@ public final class VersionCache {
         var _ = generation.json().addVersion(version);
       }
     }
-    if (generation.compactCharts().isUsed()) {
-      source.prepareCharts(() -> generation.compactCharts().new Reply(null));
-    }
-    if (generation.jsonCharts().getCache().isUsed()) {
-      source.prepareCharts(generation.jsonCharts()::getCache);
-    }
     return true;
-  }
-
-  void storeCheckpoints(Cluster cluster) {
-    getGeneration().checkpoints().storeCheckpoints(cluster);
   }
 
   /** Counts the replies that have used this cache. */

@@ -12,14 +12,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fills the version cache while the node has little else to do, so that a device's first sync at a
- * gateway, as after a failover, reads no version from disk. Also stores the charts' checkpoints.
+ * gateway, as after a failover, reads no version from disk.
  */
 public final class VersionLoader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VersionLoader.class);
   private static final Duration STEP = Duration.ofMillis(100);
   private static final Duration MIN_SWEEP_INTERVAL = Duration.ofSeconds(5);
-
-  private static final Duration CHECKPOINT_INTERVAL = Duration.ofMillis(250);
 
   /** Limits the sweeps to 2% of one thread. */
   private static final int REST_FACTOR = 50;
@@ -41,7 +39,6 @@ public final class VersionLoader implements AutoCloseable {
     this.cache = cache;
     this.runtime = runtime;
     Thread.ofPlatform().name("version-loader").daemon().start(this::runSweeps);
-    Thread.ofVirtual().name("chart-checkpoints").start(this::storeCheckpoints);
   }
 
   @Override
@@ -55,20 +52,6 @@ public final class VersionLoader implements AutoCloseable {
       Duration workDuration = Duration.ZERO;
       while (waitUnlessClosed(MIN_SWEEP_INTERVAL.plus(workDuration.multipliedBy(REST_FACTOR)))) {
         workDuration = sweepDevices();
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void storeCheckpoints() {
-    try {
-      while (waitUnlessClosed(CHECKPOINT_INTERVAL)) {
-        try {
-          cache.storeCheckpoints(runtime.getCluster());
-        } catch (RuntimeException e) {
-          LOG.debug("A chart's checkpoint was not stored", e);
-        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,11 +1,13 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import static com.cireda.ledger.engine.summary.WireFacts.encodeFact;
+import static com.cireda.ledger.engine.summary.WireFacts.setIfNotEmpty;
+import static com.cireda.ledger.engine.summary.WireFacts.setIfPositive;
+
 import com.cireda.ledger.engine.evaluation.NamedEvidence;
 import com.cireda.ledger.engine.event.FlatDecision;
 import com.cireda.ledger.engine.storage.WireWriter;
-import com.cireda.ledger.model.Coding;
 import com.cireda.ledger.model.Decision;
-import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.UnknownRecords;
@@ -16,8 +18,6 @@ import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.service.view.Advice;
 import com.cireda.ledger.service.view.Staleness;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /** Converts the parts of a package, with the content and omissions of their JSON. */
 final class WireMessages {
@@ -70,65 +70,6 @@ final class WireMessages {
       }
     }
     return wire;
-  }
-
-  static Wire.Fact.Builder encodeFact(Fact fact) {
-    Wire.Fact.Builder wire =
-        Wire.Fact.newBuilder()
-            .setSourceId(fact.getSourceId())
-            .setPatientId(fact.getPatientId())
-            .setRecordId(fact.getRecordId())
-            .setRevision(fact.getRevision())
-            .setStatusValue(fact.getStatusValue())
-            .setSystemTime(fact.getSystemTime());
-    setIfPositive(fact.getTypeValue(), wire::setTypeValue);
-    setIfNotEmpty(fact.getSystem(), wire::setSystem);
-    setIfNotEmpty(fact.getCode(), wire::setCode);
-    setIfNotEmpty(fact.getDisplay(), wire::setDisplay);
-    setIfNotEmpty(fact.getCodeName(), wire::setCodeName);
-    setIfNotEmpty(fact.getComparator(), wire::setComparator);
-    setIfNotEmpty(fact.getValueText(), wire::setValueText);
-    setIfNotEmpty(fact.getUnit(), wire::setUnit);
-    setIfNotEmpty(fact.getDirections(), wire::setDirections);
-    setIfNotEmpty(fact.getPrescriber(), wire::setPrescriber);
-    setIfNotEmpty(fact.getDetails(), wire::setDetails);
-    setIfNotEmpty(fact.getAuthor(), wire::setAuthor);
-    fact.getQualifiersList().forEach(wire::addQualifiers);
-    fact.getSecurityLabelsList().forEach(wire::addSecurityLabels);
-    for (Coding coding : fact.getOtherCodingsList()) {
-      Wire.Coding.Builder other =
-          wire.addOtherCodingsBuilder().setSystem(coding.getSystem()).setCode(coding.getCode());
-      setIfNotEmpty(coding.getDisplay(), other::setDisplay);
-    }
-    if (fact.hasValue()) {
-      wire.setValueNumber(fact.getValue());
-    }
-    if (fact.hasDaysSupply()) {
-      wire.setDaysSupply(fact.getDaysSupply());
-    }
-    if (fact.getReissueRevision() != 0) {
-      wire.setReissueRevision(fact.getReissueRevision());
-    }
-    if (fact.getPrefix()) {
-      wire.setPrefix(true);
-    }
-    if (fact.getNegated()) {
-      wire.setNegated(true);
-    }
-    setValidPeriod(wire, fact);
-    return wire;
-  }
-
-  private static void setValidPeriod(Wire.Fact.Builder wire, Fact fact) {
-    if (fact.getStatus() == Fact.Status.ACTIVE || fact.getValidFrom() != 0) {
-      wire.setValidFromTime(Times.clampTime(fact.getValidFrom()));
-    }
-    if (fact.hasValidTo()) {
-      wire.setValidToTime(Times.clampTime(fact.getValidTo()));
-    }
-    // A date replaces the time in its oneof.
-    setIfNotEmpty(fact.getValidFromDate(), wire::setValidFromDate);
-    setIfNotEmpty(fact.getValidToDate(), wire::setValidToDate);
   }
 
   static Wire.Decision encodeDecision(Decision decision) {
@@ -186,17 +127,5 @@ final class WireMessages {
       wire.addRecords(fact);
     }
     return wire;
-  }
-
-  static void setIfNotEmpty(String value, Consumer<String> setter) {
-    if (!value.isEmpty()) {
-      setter.accept(value);
-    }
-  }
-
-  static void setIfPositive(int value, IntConsumer setter) {
-    if (value > 0) {
-      setter.accept(value);
-    }
   }
 }

@@ -10,7 +10,7 @@ import com.cireda.ledger.client.compact.CompactJson;
 import com.cireda.ledger.client.compact.HeldContent;
 import com.cireda.ledger.client.tablet.PackageVerifier;
 import com.cireda.ledger.engine.summary.ChartSection;
-import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Cause;
 import com.cireda.ledger.model.Fact;
@@ -20,6 +20,8 @@ import com.cireda.ledger.model.UnknownRecords;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.format.FactJson;
+import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.service.view.SyncReply;
@@ -66,28 +68,22 @@ class CompactReplyTest {
     }
   }
 
-  /** A cached chart is extended from its columns. */
   @Test
-  void aChartsColumnsGiveBackItsItems() {
+  void aChartsColumnsGiveBackTheJsonOfItsFacts() {
     var random = new Random(2);
     for (int round = 0; round < 50; round++) {
       List<Fact> facts =
           Stream.generate(() -> createFact(random)).limit(random.nextInt(1, 25)).toList();
-      ChartSummary summary =
-          SampleReplies.createReply(facts)
-              .packages()
-              .getFirst()
-              .chart()
-              .summary()
-              .encodeItems(ChartColumns.ENCODER);
+      EncodedChart chart = SampleReplies.createReply(facts).packages().getFirst().chart().chart();
 
-      assertThat(ChartColumns.decodeItems(ChartColumns.encodeChart(summary)))
-          .hasSameSizeAs(facts)
-          .isEqualTo(
-              summary.sections().get(ChartSection.RESULTS).items().stream()
-                  .map(ChartSummary.Item::content)
-                  .toList());
+      assertThat(chart.decodeSummary().sections().get(ChartSection.RESULTS).items())
+          .map(item -> renderFact(item.decodeFact()))
+          .isEqualTo(facts.stream().map(CompactReplyTest::renderFact).toList());
     }
+  }
+
+  private static String renderFact(Fact fact) {
+    return new String(JsonFragment.renderBytes(json -> FactJson.writeFact(json, fact)), UTF_8);
   }
 
   @Test

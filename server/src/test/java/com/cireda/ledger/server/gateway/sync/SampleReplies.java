@@ -4,9 +4,9 @@ import com.cireda.ledger.engine.event.FlatRecommendation;
 import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.rules.UnknownRecordTable;
-import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.summary.ChartSection;
 import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Cause;
 import com.cireda.ledger.model.Decision;
@@ -173,9 +173,7 @@ final class SampleReplies {
     Set<ChartSection> sections = EnumSet.allOf(ChartSection.class);
     List<ChartSummary.Item> items =
         IntStream.range(0, facts.size())
-            .mapToObj(index ->
-                new ChartSummary.Item(
-                    ByteSpan.of(facts.get(index).toByteArray()), index / 2, index % 3 == 0))
+            .mapToObj(index -> new ChartSummary.Item(facts.get(index), index / 2, index % 3 == 0))
             .toList();
     var summary =
         new ChartSummary(
@@ -185,11 +183,9 @@ final class SampleReplies {
                     new ChartSummary.Section(
                         section == ChartSection.RESULTS ? items : List.of(),
                         section.listFactTypes().size() - 1,
-                        section == ChartSection.ALLERGIES)),
-            new ChartSummary.Validity(NOW, NOW + HOUR, 0, 4),
-            ChartSummary.ItemEncoder.PLAIN);
+                        section == ChartSection.ALLERGIES)));
     return new ChartView(
-        summary,
+        EncodedChart.of(summary, NOW + HOUR),
         Maps.toMap(
             sections,
             section ->

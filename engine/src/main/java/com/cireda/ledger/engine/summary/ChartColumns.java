@@ -1,24 +1,21 @@
-package com.cireda.ledger.server.gateway.sync;
+package com.cireda.ledger.engine.summary;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.storage.WireWriter;
-import com.cireda.ledger.engine.summary.ChartSection;
-import com.cireda.ledger.engine.summary.ChartSummary;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.protocol.Wire.Chart.Flag;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /** Converts between a chart's items and the columns of a {@link Wire.Chart}. */
 final class ChartColumns {
-  static final ChartSummary.ItemEncoder ENCODER = ChartColumns::encodeItem;
-
   private static final int VALUE_FLAGS =
       Flag.HAS_VALID_FROM_TIME_VALUE | Flag.HAS_VALUE_NUMBER_VALUE;
 
@@ -43,7 +40,9 @@ final class ChartColumns {
           input.readFixed64());
     }
 
-    void writeTo(WireWriter output) {
+    ByteSpan encode() {
+      var output =
+          new WireWriter(origin.getLength() + subject.getLength() + recordId.getLength() + 48);
       output.appendDelimited(origin);
       output.appendDelimited(subject);
       output.appendDelimited(recordId);
@@ -51,6 +50,7 @@ final class ChartColumns {
       output.appendVarint(systemTime);
       output.appendSignedVarint(validFromTime);
       output.appendFixed64(valueBits);
+      return output.toSpan();
     }
 
     boolean hasFlag(int flag) {
@@ -62,7 +62,7 @@ final class ChartColumns {
 
   /** Generated code takes several times as long, and this runs for each change of a chart. */
   static ByteSpan encodeChart(ChartSummary summary) {
-    Map<ChartSection, ChartSummary.Section> sections = summary.encodeItems(ENCODER).sections();
+    Map<ChartSection, ChartSummary.Section> sections = summary.sections();
     var output = new WireWriter(summary.countBytes() + 64);
     var items = new ArrayList<Item>(64);
     var flags = new WireWriter(128);
@@ -98,47 +98,55 @@ final class ChartColumns {
     return output.toSpan();
   }
 
-  /** Returns the contents of the items that {@link #encodeChart} encoded, in their order. */
-  static List<ByteSpan> decodeItems(ByteSpan encoded) {
+  /** Returns the argument of {@link #encodeChart}. */
+  static ChartSummary decodeChart(ByteSpan encoded) {
     var columns = new Columns(encoded);
-    var output = new WireWriter(3 * encoded.getLength());
-    var contents = new ArrayList<ByteSpan>(columns.recordIds.size());
-    long time = 0;
-    for (ByteSpan recordId : columns.recordIds) {
-      int flags = columns.readNext(Wire.Chart.FLAGS_FIELD_NUMBER) & VALUE_FLAGS;
-      boolean hasTime = (flags & Flag.HAS_VALID_FROM_TIME_VALUE) != 0;
-      if (hasTime) {
-        time +=
-            columns.readers[Wire.Chart.VALID_FROM_DELTAS_FIELD_NUMBER].readSignedVarint()
-                * columns.unitMicros;
+    var sections = new EnumMap<ChartSection, ChartSummary.Section>(ChartSection.class);
+    for (ChartSection name : ChartSection.values()) {
+      Wire.Chart.Section header =
+          columns.headers.get(sections.size()).parseMessage(Wire.Chart.Section.parser());
+      var items = new ArrayList<ChartSummary.Item>(header.getItemCount());
+      for (int group = 0; items.size() < header.getItemCount(); ) {
+        int flags = columns.readNext(Wire.Chart.FLAGS_FIELD_NUMBER);
+        group += (flags & Flag.NEXT_GROUP_VALUE) == 0 ? 0 : 1;
+        items.add(
+            new ChartSummary.Item(
+                columns.readItem(flags & VALUE_FLAGS).encode(),
+                group,
+                (flags & Flag.DISPUTED_VALUE) != 0));
       }
-      int start = output.getLength();
-      new Item(
-              columns.origins.get(columns.readNext(Wire.Chart.ORIGIN_INDEXES_FIELD_NUMBER)),
-              columns.subjects.get(columns.readNext(Wire.Chart.SUBJECT_INDEXES_FIELD_NUMBER)),
-              recordId,
-              flags,
-              columns.systemTimes.get(
-                  columns.readNext(Wire.Chart.SYSTEM_TIME_INDEXES_FIELD_NUMBER)),
-              hasTime ? time : 0,
-              (flags & Flag.HAS_VALUE_NUMBER_VALUE) == 0
-                  ? 0
-                  : columns.readers[Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER].readFixed64())
-          .writeTo(output);
-      contents.add(new ByteSpan(output.toSpan().data(), start, output.getLength()));
+      sections.put(
+          name, new ChartSummary.Section(items, header.getOmittedCount(), header.getIncomplete()));
     }
-    return contents;
+    return new ChartSummary(sections);
   }
 
-  private static byte[] encodeItem(Fact fact) {
-    Wire.Fact.Builder subject = WireMessages.encodeFact(fact);
+  /** Returns a fact with the same JSON as the argument of {@link #encodeItem}. */
+  static Fact decodeItem(ByteSpan content) {
+    Item item = Item.decode(content);
+    var shared = new WireWriter(content.getLength());
+    shared.appendBytes(item.origin());
+    shared.appendBytes(item.subject());
+    Fact.Builder fact =
+        WireFacts.decodeFact(shared.toSpan().parseMessage(Wire.Fact.parser()))
+            .setRecordId(item.recordId().decodeText())
+            .setSystemTime(item.systemTime())
+            .setValidFrom(item.validFromTime());
+    if (item.hasFlag(Flag.HAS_VALUE_NUMBER_VALUE)) {
+      fact.setValue(Double.longBitsToDouble(item.valueBits()));
+    }
+    return fact.build();
+  }
+
+  static ByteSpan encodeItem(Fact fact) {
+    Wire.Fact.Builder subject = WireFacts.encodeFact(fact);
     Wire.Fact.Builder origin =
         Wire.Fact.newBuilder()
             .setSourceId(subject.getSourceId())
             .setPatientId(subject.getPatientId())
             .setRevision(subject.getRevision());
-    WireMessages.setIfPositive(subject.getTypeValue(), origin::setTypeValue);
-    WireMessages.setIfNotEmpty(subject.getSystem(), origin::setSystem);
+    WireFacts.setIfPositive(subject.getTypeValue(), origin::setTypeValue);
+    WireFacts.setIfNotEmpty(subject.getSystem(), origin::setSystem);
     int flags =
         (subject.hasValidFromTime() ? Flag.HAS_VALID_FROM_TIME_VALUE : 0)
             | (subject.hasValueNumber() ? Flag.HAS_VALUE_NUMBER_VALUE : 0);
@@ -146,8 +154,7 @@ final class ChartColumns {
     double value = subject.getValueNumber();
     subject.clearSourceId().clearPatientId().clearRevision().clearType().clearSystem();
     subject.clearRecordId().clearSystemTime().clearValidFromTime().clearValueNumber();
-    var output = new WireWriter(128);
-    new Item(
+    return new Item(
             ByteSpan.of(origin.build().toByteArray()),
             ByteSpan.of(subject.build().toByteArray()),
             ByteSpan.ofText(fact.getRecordId()),
@@ -155,8 +162,7 @@ final class ChartColumns {
             fact.getSystemTime(),
             validFromTime,
             Double.doubleToRawLongBits(value))
-        .writeTo(output);
-    return output.toByteArray();
+        .encode();
   }
 
   private static void writeHeader(ChartSummary.Section section, WireWriter output) {
@@ -216,6 +222,7 @@ final class ChartColumns {
 
   /** The fields of an encoded chart, which has each packed one exactly once. */
   private static final class Columns {
+    final List<ByteSpan> headers = new ArrayList<>();
     final List<ByteSpan> origins = new ArrayList<>();
     final List<ByteSpan> subjects = new ArrayList<>(32);
     final List<ByteSpan> recordIds = new ArrayList<>(64);
@@ -225,10 +232,13 @@ final class ChartColumns {
     final WireReader[] readers = new WireReader[Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER + 1];
 
     long unitMicros;
+    int itemIndex;
+    long validFromTime;
 
     Columns(ByteSpan encoded) {
       for (var fields = new WireReader(encoded); fields.nextField(); ) {
         switch (fields.getFieldNumber()) {
+          case Wire.Chart.SECTIONS_FIELD_NUMBER -> headers.add(fields.getBytes());
           case Wire.Chart.ORIGINS_FIELD_NUMBER -> origins.add(fields.getBytes());
           case Wire.Chart.SUBJECTS_FIELD_NUMBER -> subjects.add(fields.getBytes());
           case Wire.Chart.RECORD_IDS_FIELD_NUMBER -> recordIds.add(fields.getBytes());
@@ -240,6 +250,24 @@ final class ChartColumns {
       for (long time = 0; !deltas.isAtEnd(); systemTimes.add(time)) {
         time += deltas.readSignedVarint();
       }
+    }
+
+    Item readItem(int flags) {
+      boolean hasTime = (flags & Flag.HAS_VALID_FROM_TIME_VALUE) != 0;
+      if (hasTime) {
+        validFromTime +=
+            readers[Wire.Chart.VALID_FROM_DELTAS_FIELD_NUMBER].readSignedVarint() * unitMicros;
+      }
+      return new Item(
+          origins.get(readNext(Wire.Chart.ORIGIN_INDEXES_FIELD_NUMBER)),
+          subjects.get(readNext(Wire.Chart.SUBJECT_INDEXES_FIELD_NUMBER)),
+          recordIds.get(itemIndex++),
+          flags,
+          systemTimes.get(readNext(Wire.Chart.SYSTEM_TIME_INDEXES_FIELD_NUMBER)),
+          hasTime ? validFromTime : 0,
+          (flags & Flag.HAS_VALUE_NUMBER_VALUE) == 0
+              ? 0
+              : readers[Wire.Chart.VALUE_NUMBERS_FIELD_NUMBER].readFixed64());
     }
 
     int readNext(int fieldNumber) {

@@ -1,0 +1,174 @@
+package com.cireda.ledger.engine.summary;
+
+import com.cireda.ledger.engine.EngineFeature;
+import com.cireda.ledger.engine.freshness.Environment;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.KeyValueReader;
+import com.cireda.ledger.engine.storage.MemberCache;
+import com.cireda.ledger.engine.storage.MemberCache.Kind;
+import com.cireda.ledger.engine.storage.Messages;
+import com.cireda.ledger.engine.timeline.ChartHandle;
+import com.cireda.ledger.engine.timeline.ChartMemory;
+import com.cireda.ledger.engine.timeline.StoredChart;
+import com.cireda.ledger.model.ChartBlock;
+import com.cireda.ledger.model.ChartCheckpoint;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The encoded charts of one partition replica. No result depends on what the cache has. Every slice
+ * up to a method's {@code asOf} must be committed. Thread-safe.
+ */
+public final class CachedCharts {
+  /** Bounds an extension to about 1,000 facts. */
+  private static final int MAX_EXTENSION_BYTES = 128 << 10;
+
+  private static final int MAX_BYTES_AFTER_CHECKPOINT = 512 << 10;
+
+  /** A larger filter is stored apart, so that an extension does not write it again. */
+  private static final int MAX_STATE_HASH_COUNT = 256;
+
+  private static final int MIN_CHECKPOINT_RECORD_COUNT = 512;
+
+  /** A checkpoint is larger than a state, and most charts are derived only once. */
+  private static final int MIN_FIRST_CHECKPOINT_RECORD_COUNT = 2048;
+
+  private static final int HEAP_BYTES_PER_STORED_BYTE = 6;
+
+  private final KeyValueReader reader;
+  private final MemberCache cache;
+  private final ToLongFunction<String> appendTimes;
+
+  /**
+   * {@code appendTimes} returns a time that no append to a member's chart follows, without a read.
+   */
+  public CachedCharts(
+      KeyValueReader reader, MemberCache cache, ToLongFunction<String> appendTimes) {
+    this.appendTimes = appendTimes;
+    this.reader = reader;
+    this.cache = cache;
+  }
+
+  /** Returns the cached chart, extended to {@code asOf}, or null if it must be derived. */
+  public @Nullable EncodedChart findChart(String memberId, Environment environment, long asOf) {
+    MemberCache.Entry entry = cache.findEntry(Kind.CHART, memberId, asOf);
+    ChartState base = entry == null ? null : ChartState.decode(entry.value());
+    if (base == null || !base.appliesTo(environment, asOf)) {
+      return null;
+    }
+    byte[] later =
+        appendTimes.applyAsLong(memberId) <= base.asOf()
+            ? new byte[0]
+            : ChartHandle.open(reader, memberId, asOf)
+                .copyBlocksAfter(base.asOf(), MAX_EXTENSION_BYTES);
+    ChartState extended =
+        later == null
+            ? null
+            : ChartSummarizer.extendChart(
+                base,
+                parseBlocks(later, asOf),
+                () -> findSpilledFilter(memberId, base),
+                environment,
+                asOf);
+    return extended != null && (extended.asOf() == base.asOf() || tryPutState(memberId, extended))
+        ? extended.getChart()
+        : null;
+  }
+
+  /** Derives the chart, which may take seconds and wait for memory. */
+  public EncodedChart deriveChart(String memberId, Environment environment, long asOf) {
+    MemberCache.Entry latest = cache.findEntry(Kind.CHART, memberId, Long.MAX_VALUE);
+    // A stored package's chart must not replace a later one. Legacy charts lack ordered tails.
+    boolean isCached =
+        (latest == null || latest.systemTime() <= asOf)
+            && environment.isEnabled(EngineFeature.SEGMENTED_CHARTS);
+    var derivation =
+        new ChartDerivation(
+            environment,
+            asOf,
+            checkpoint -> {
+              if (isCached) {
+                putEntry(Kind.CHART_CHECKPOINT, memberId, asOf, checkpoint.toByteArray());
+              }
+            });
+    ChartHandle chart = ChartHandle.open(reader, memberId, asOf);
+    int minRecordCount =
+        latest == null ? MIN_FIRST_CHECKPOINT_RECORD_COUNT : MIN_CHECKPOINT_RECORD_COUNT;
+    ChartState state =
+        deriveFromCheckpoint(chart, derivation)
+            .orElseGet(() ->
+                ChartMemory.READS.runTask(
+                    chart.estimateHeapBytes(),
+                    () -> derivation.deriveFromChart(chart.loadChart(), minRecordCount)));
+    if (isCached) {
+      var _ = tryPutState(memberId, state);
+    }
+    return state.getChart();
+  }
+
+  public EncodedChart findOrDeriveChart(String memberId, Environment environment, long asOf) {
+    EncodedChart found = findChart(memberId, environment, asOf);
+    return found != null ? found : deriveChart(memberId, environment, asOf);
+  }
+
+  private Optional<ChartState> deriveFromCheckpoint(ChartHandle chart, ChartDerivation derivation) {
+    MemberCache.Entry entry =
+        cache.findEntry(Kind.CHART_CHECKPOINT, chart.holder(), derivation.asOf());
+    byte[] later =
+        entry == null
+            ? null
+            : chart.copyBlocksAfter(entry.systemTime(), MAX_BYTES_AFTER_CHECKPOINT);
+    if (entry == null || later == null) {
+      return Optional.empty();
+    }
+    return ChartMemory.READS.runTask(
+        (long) HEAP_BYTES_PER_STORED_BYTE * (entry.value().length + later.length),
+        () ->
+            Optional.ofNullable(
+                derivation.deriveFromCheckpoint(
+                    Messages.parse(ChartCheckpoint.parser(), entry.value()),
+                    parseBlocks(later, derivation.asOf()))));
+  }
+
+  /** Returns false if the state's spilled filter is due for an update, but lost. */
+  private boolean tryPutState(String memberId, ChartState state) {
+    ChartState stored = state;
+    RecordFilter filter = state.filter();
+    if (filter != null && filter.countHashes() > MAX_STATE_HASH_COUNT) {
+      RecordFilter older = findSpilledFilter(memberId, state);
+      if (older == null) {
+        return false;
+      }
+      RecordFilter merged =
+          older.countHashes() == 0 ? filter : older.toBuilder().addFilter(filter).build();
+      putEntry(
+          Kind.CHART_FILTER,
+          memberId,
+          state.asOf(),
+          merged.getBytes().toByteString().toByteArray());
+      stored = state.spillFilter(merged.createRemainder());
+    }
+    putEntry(Kind.CHART, memberId, state.asOf(), stored.encode());
+    return true;
+  }
+
+  private @Nullable RecordFilter findSpilledFilter(String memberId, ChartState state) {
+    if (state.spilledAt() == 0) {
+      return RecordFilter.EMPTY;
+    }
+    MemberCache.Entry entry = cache.findEntry(Kind.CHART_FILTER, memberId, state.spilledAt());
+    return entry == null || entry.systemTime() != state.spilledAt()
+        ? null
+        : new RecordFilter(ByteSpan.of(entry.value()));
+  }
+
+  private void putEntry(Kind kind, String memberId, long asOf, byte[] value) {
+    cache.putEntry(kind, memberId, new MemberCache.Entry(asOf, value));
+  }
+
+  private static List<ChartBlock> parseBlocks(byte[] chart, long asOf) {
+    return new StoredChart(List.of(chart)).listBlocksBetween(0, asOf);
+  }
+}
