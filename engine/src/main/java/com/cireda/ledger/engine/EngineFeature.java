@@ -228,6 +228,8 @@ public enum EngineFeature {
   BLIND_FINDINGS(6),
   /** A partition renews a package only if no fact, deadline or deferral has changed it. */
   RENEWAL_WITHOUT_CHART(6),
+  /** A fact past the horizon of its value sets affects no evaluation, not even its due time. */
+  FACT_HORIZONS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

@@ -36,6 +36,7 @@ import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.ReviewItem;
 import com.cireda.ledger.model.ReviewItems;
 import com.cireda.ledger.model.Verdict;
+import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,11 @@ abstract sealed class FindingApplication
     }
     MemberStore.Head head = readHead(state);
     return charts.readRuleChart(
-        memberId, evaluation, context.environment(), chart -> applyToChart(findings, head, chart));
+        memberId,
+        evaluation,
+        context.environment(),
+        Iterables.concat(findings.factsByIndex().values()),
+        chart -> applyToChart(findings, head, chart));
   }
 
   private Result applyWithTimeline(MemberStore.Head head, Revalidation revalidation) {

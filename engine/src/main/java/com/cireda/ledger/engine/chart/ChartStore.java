@@ -29,6 +29,7 @@ import com.cireda.ledger.model.RecordUpdate;
 import com.cireda.ledger.model.Slice;
 import com.cireda.ledger.model.Source;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.Parser;
 import java.util.List;
@@ -49,16 +50,17 @@ public final class ChartStore {
   private final int partition;
   private final KeyValueReader reader;
   private final ChartWriter chartWriter;
-  private final ChartCache cache;
-
-  private final Object cacheOwner = new Object();
+  private final RuleInputCache ruleInputs;
   private final AppendListener appendListener;
 
   public ChartStore(
-      int partition, KeyValueReader reader, ChartCache cache, AppendListener appendListener) {
+      int partition,
+      KeyValueReader reader,
+      RuleInputCache ruleInputs,
+      AppendListener appendListener) {
     this.partition = partition;
     this.reader = reader;
-    this.cache = cache;
+    this.ruleInputs = ruleInputs;
     chartWriter = new ChartWriter(reader);
     this.appendListener = appendListener;
   }
@@ -133,17 +135,31 @@ public final class ChartStore {
   }
 
   /**
-   * Passes the member's committed chart to {@code evaluator}, which may add findings to it but must
-   * not keep it. {@code evaluation} is the member's last, and must not need all records.
+   * Passes the member's committed chart to {@code evaluator}, which may add {@code findings} to it
+   * but must not keep it. {@code evaluation} is the member's last, and must not need all records.
    */
   public <T> T readRuleChart(
       String memberId,
       Evaluation evaluation,
       Environment environment,
+      Iterable<Fact> findings,
       Function<RuleChart, T> evaluator) {
-    ChartHandle handle = ChartHandle.open(reader, memberId);
-    return ChartMemory.EVALUATIONS.runTask(
-        handle.estimateHeapBytes(), () -> evaluator.apply(updateChart(null, handle, environment)));
+    ChartHandle chart = ChartHandle.open(reader, memberId);
+    Optional<T> result =
+        Iterables.all(findings, RelevantChart::keepsSnapshotValid)
+            ? ruleInputs.readChart(
+                chart, evaluation, environment, /* isVisited= */ true, evaluator::apply)
+            : Optional.empty();
+    return result.orElseGet(() ->
+        ChartMemory.EVALUATIONS.runTask(
+            chart.estimateHeapBytes(),
+            () ->
+                evaluator.apply(
+                    new RelevantChart(
+                        narrowChart(memberId, chart.loadChart(), environment),
+                        Long.MAX_VALUE,
+                        environment,
+                        false))));
   }
 
   /**
@@ -158,14 +174,18 @@ public final class ChartStore {
       Function<Triggers.Input, T> evaluator) {
     Function<Triggers.@Nullable Input, Optional<T>> evaluateInput =
         input -> Optional.ofNullable(input).map(evaluator);
-    var key = new ChartCache.Key(cacheOwner, memberId, environment.rulesActivatedAt());
-    boolean isCacheable = !Triggers.needsAllRecords(evaluation, environment);
-    ChartCache.Entry entry = isCacheable ? cache.findEntry(key) : null;
-    if (entry == null) {
-      ChartHandle chart = ChartHandle.open(reader, memberId);
-      if (!isCacheable || !cache.admitsChart(chart)) {
-        return ChartMemory.EVALUATIONS
-            .runTask(
+    ChartHandle chart = ChartHandle.open(reader, memberId);
+    return ruleInputs
+        .readChart(
+            chart,
+            evaluation,
+            environment,
+            /* isVisited= */ false,
+            relevant ->
+                evaluateInput.apply(
+                    Triggers.findChanges(evaluation, environment, freshness, relevant)))
+        .orElseGet(() ->
+            ChartMemory.EVALUATIONS.runTask(
                 chart.estimateHeapBytes(),
                 () ->
                     evaluateInput.apply(
@@ -174,59 +194,13 @@ public final class ChartStore {
                             environment,
                             freshness,
                             narrowChart(memberId, chart.loadChart(), environment),
-                            Long.MAX_VALUE)))
-            .orElse(null);
-      }
-      entry = cache.getOrCreateEntry(key);
-    }
-    return evaluateCached(
-            key,
-            entry,
-            environment,
-            chart ->
-                evaluateInput.apply(
-                    Triggers.findChanges(evaluation, environment, freshness, chart)))
+                            Long.MAX_VALUE))))
         .orElse(null);
   }
 
-  /** The permit also covers {@code evaluator}, whose indexes and lists grow with the chart. */
-  private <T> T evaluateCached(
-      ChartCache.Key key,
-      ChartCache.Entry entry,
-      Environment environment,
-      Function<RelevantChart, T> evaluator) {
-    synchronized (entry) {
-      ChartHandle handle = ChartHandle.open(reader, key.memberId());
-      return ChartMemory.EVALUATIONS.runTask(
-          handle.estimateHeapBytes(),
-          () -> {
-            RelevantChart cached =
-                entry.generation == handle.index().getStartedAt() ? entry.chart : null;
-            entry.generation = handle.index().getStartedAt();
-            // A failed read must not leave a partly updated chart behind.
-            entry.chart = null;
-            RelevantChart chart = updateChart(cached, handle, environment);
-            cache.putChart(key, entry, chart);
-            return evaluator.apply(chart);
-          });
-    }
-  }
-
-  private RelevantChart updateChart(
-      @Nullable RelevantChart cached, ChartHandle handle, Environment environment) {
-    if (cached != null
-        && ChartHandle.readBlocksAfter(reader, handle.holder(), cached.getLastBlockTime()).stream()
-            .allMatch(cached::tryAddBlock)) {
-      return cached;
-    }
-    StoredChart stored = handle.loadChart();
-    var loaded =
-        new RelevantChart(
-            narrowChart(handle.holder(), stored, environment), Long.MAX_VALUE, environment, false);
-    if (stored.isStreamed()) {
-      loaded.markNarrowed();
-    }
-    return loaded;
+  /** Makes the next evaluation of a visited member cheap. Any thread may call it. */
+  public void prepareSnapshot(String memberId, Evaluation evaluation, Environment environment) {
+    ruleInputs.prepareSnapshot(ChartHandle.open(reader, memberId), evaluation, environment);
   }
 
   private StoredChart narrowChart(String memberId, StoredChart chart, Environment environment) {

@@ -3,6 +3,8 @@ package com.cireda.ledger.engine.chart;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.Fact;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import java.util.List;
 
 /** The Bloom filters of record ids that an evaluation stores. Part of the storage format. */
@@ -33,18 +35,26 @@ public final class RecordFilters {
   }
 
   public static void setRelevantRecords(Evaluation.Builder evaluation, List<Fact> facts) {
-    evaluation.setRelevantRecordBits(computeRecordBits(facts));
-    if (!needsWideFilter(evaluation.getRelevantRecordBits())) {
-      return;
+    setRelevantRecords(evaluation, facts, 0, List.of());
+  }
+
+  /** Adds {@code facts} to the filters of other records. */
+  static void setRelevantRecords(
+      Evaluation.Builder evaluation, List<Fact> facts, long otherBits, List<Long> otherWideBits) {
+    evaluation.setRelevantRecordBits(otherBits | computeRecordBits(facts));
+    if (needsWideFilter(evaluation.getRelevantRecordBits())) {
+      evaluation.addAllWideRecordBits(computeWideBits(otherWideBits, facts));
     }
-    long[] words = new long[WIDE_WORD_COUNT];
+  }
+
+  /** {@code initialWords} is an earlier result, or empty. */
+  static List<Long> computeWideBits(List<Long> initialWords, List<Fact> facts) {
+    long[] words = Arrays.copyOf(Longs.toArray(initialWords), WIDE_WORD_COUNT);
     for (int index = 0; index < facts.size() && (words[0] & words[1] & words[2]) != -1; index++) {
       int hash = hashWide(facts.get(index).getRecordId().hashCode());
       words[hash % WIDE_WORD_COUNT] |= selectBits(hash / WIDE_WORD_COUNT);
     }
-    for (long word : words) {
-      evaluation.addWideRecordBits(word);
-    }
+    return Longs.asList(words);
   }
 
   /** Tests the wide filter that starts at {@code offset} in {@code words}. */

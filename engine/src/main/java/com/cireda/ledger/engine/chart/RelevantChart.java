@@ -3,12 +3,18 @@ package com.cireda.ledger.engine.chart;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.rules.FactIndex;
 import com.cireda.ledger.engine.rules.RuleBundle;
+import com.cireda.ledger.engine.storage.Messages;
+import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.StoredChart;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.ChartBlock;
+import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.RuleInputSnapshot;
+import com.cireda.ledger.model.TimelineState;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -24,11 +30,13 @@ import org.jspecify.annotations.Nullable;
  * thread at a time.
  */
 final class RelevantChart implements RuleChart {
-  private static final int HEAP_BYTES_PER_FACT = 600;
-
   private final RuleBundle rules;
   private final Set<String> recordIds = new HashSet<>();
   private final Timeline timeline;
+
+  /** What the chart was restored from, or the default instance. */
+  private final RuleInputSnapshot base;
+
   private @Nullable FactIndex facts;
 
   /**
@@ -38,20 +46,19 @@ final class RelevantChart implements RuleChart {
 
   private final Set<Integer> addedSkippedHashes = new HashSet<>();
   private boolean isSorted;
-  private boolean isNarrowed;
   private long lastBlockTime;
-  private long heapBytes;
 
   /** With {@code keepsAllRecords}, the timeline also has those that only other rules read. */
   RelevantChart(StoredChart chart, long asOf, Environment environment, boolean keepsAllRecords) {
     rules = environment.rules();
+    base = RuleInputSnapshot.getDefaultInstance();
     Iterable<ChartBlock> blocks =
         chart.isStreamed() ? chart.parseBlocks(asOf) : Lists.newArrayList(chart.parseBlocks(asOf));
     for (ChartBlock block : blocks) {
       lastBlockTime = block.getSystemTime();
       for (Fact fact : block.getFactsList()) {
         if (keepsAllRecords || isKept(fact)) {
-          var _ = keepRecord(fact);
+          recordIds.add(fact.getRecordId());
         }
       }
     }
@@ -63,16 +70,43 @@ final class RelevantChart implements RuleChart {
     timeline.getRecords().values().forEach(this::indexRecord);
   }
 
+  /** Its timeline lacks the settled records, and its facts the expired ones. */
+  RelevantChart(RuleInputSnapshot snapshot, Environment environment) {
+    rules = environment.rules();
+    base = snapshot;
+    lastBlockTime = snapshot.getChartTime();
+    skippedHashes = new int[0];
+    if (snapshot.hasReadable()) {
+      facts = rules.indexFacts(List.of());
+      facts.restoreSettled(snapshot.getReadable());
+    }
+    timeline =
+        Timeline.restoreRecords(
+            Messages.parse(TimelineState.parser(), snapshot.getTimeline()),
+            environment.engineVersion());
+    timeline.getRecords().values().forEach(this::indexRecord);
+  }
+
+  /** Returns false if evaluating the new {@code fact} may need what a snapshot has omitted. */
+  static boolean keepsSnapshotValid(Fact fact) {
+    return !fact.getPrefix() && !ChartLimits.isMarker(fact) && !FactIndex.preventsExpiry(fact);
+  }
+
   /**
    * Adds the next block. Returns false, and must then be discarded, if that needs a record that it
    * lacks.
    */
   boolean tryAddBlock(ChartBlock block) {
-    if (isNarrowed || block.getUnlinkedCount() > 0) {
+    if (block.getUnlinkedCount() > 0) {
       return false;
     }
     for (Fact fact : block.getFactsList()) {
-      if (isKept(fact) && keepRecord(fact) && wasSkipped(fact.getRecordId().hashCode())) {
+      int hash = fact.getRecordId().hashCode();
+      if (IdHashes.contains(base.getRelevantIdHashes(), hash)
+          || (isKept(fact)
+              && ((recordIds.add(fact.getRecordId()) && wasSkipped(hash))
+                  || !keepsSnapshotValid(fact)
+                  || IdHashes.containsPrefix(base.getPrefixIdHashes(), fact.getRecordId())))) {
         return false;
       }
     }
@@ -89,9 +123,18 @@ final class RelevantChart implements RuleChart {
     timeline.addBlock(block, this::isKept).forEach(this::indexRecord);
   }
 
-  /** Records that the stored chart has records which this one has not seen, even to skip them. */
-  void markNarrowed() {
-    isNarrowed = true;
+  @Override
+  public int getRelevantFactCount() {
+    return base.getSettledFactCount() + getUnsettledFacts().size();
+  }
+
+  @Override
+  public void setRecordFilters(Evaluation.Builder evaluation) {
+    RecordFilters.setRelevantRecords(
+        evaluation,
+        getUnsettledFacts(),
+        base.getSettledRecordBits(),
+        base.getSettledWideRecordBitsList());
   }
 
   @Override
@@ -108,20 +151,27 @@ final class RelevantChart implements RuleChart {
     return lastBlockTime;
   }
 
-  long estimateHeapBytes() {
-    return heapBytes
-        + (long) Integer.BYTES * skippedHashes.length
-        + 64L * addedSkippedHashes.size();
+  @Override
+  public List<Fact> getUnsettledFacts() {
+    return facts == null ? List.of() : facts.getUnsettledFacts();
+  }
+
+  RuleInputSnapshot getBase() {
+    return base;
+  }
+
+  /** Lists the hash codes of the relevant record ids that {@link #getBase} lacks. */
+  int[] listKeptHashes() {
+    return recordIds.stream().mapToInt(String::hashCode).toArray();
+  }
+
+  /** The same for the other record ids. */
+  int[] listSkippedHashes() {
+    return Ints.concat(skippedHashes, Ints.toArray(addedSkippedHashes));
   }
 
   private boolean isKept(Fact fact) {
     return fact.getPrefix() || rules.isRelevant(fact);
-  }
-
-  /** Returns whether the record is new. */
-  private boolean keepRecord(Fact fact) {
-    heapBytes += HEAP_BYTES_PER_FACT + fact.getSerializedSize();
-    return recordIds.add(fact.getRecordId());
   }
 
   private boolean includesRecord(Fact fact, IntConsumer onSkipped) {
@@ -137,7 +187,9 @@ final class RelevantChart implements RuleChart {
       Arrays.sort(skippedHashes);
       isSorted = true;
     }
-    return Arrays.binarySearch(skippedHashes, hash) >= 0 || addedSkippedHashes.contains(hash);
+    return Arrays.binarySearch(skippedHashes, hash) >= 0
+        || addedSkippedHashes.contains(hash)
+        || IdHashes.contains(base.getOtherIdHashes(), hash);
   }
 
   private void indexRecord(RecordHistory history) {

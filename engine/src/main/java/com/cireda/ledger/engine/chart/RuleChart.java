@@ -10,11 +10,19 @@ import java.util.List;
 
 /** What an evaluation reads of one member's chart. For one thread at a time. */
 public interface RuleChart {
-  /** Has at least the records that have had a relevant revision. */
+  /** Has the records that have had a relevant revision, unless a snapshot has settled them. */
   Timeline getTimeline();
 
-  /** Returns the effective, relevant facts, in order of their records' first arrival. */
+  /**
+   * Returns the effective, relevant facts, in order of their records' first arrival. It may omit
+   * those that no rule can read any more, and that no standing version cites.
+   */
   List<Fact> getFacts();
+
+  /** Returns at least those facts that follow the member's last evaluation, without decoding. */
+  default List<Fact> getUnsettledFacts() {
+    return getFacts();
+  }
 
   /** Adds the block that the entry being applied has appended. */
   void addFindings(ChartBlock block);
@@ -35,11 +43,13 @@ public interface RuleChart {
     if (getTimeline().mayHaveReplacedSince(last.getSystemTime())) {
       return SetBits.ALL;
     }
-    List<Fact> facts = getFacts();
     long bits = 0;
-    int earlierCount = facts.size();
-    while (earlierCount > 0 && facts.get(earlierCount - 1).getSystemTime() > last.getSystemTime()) {
-      bits |= rules.computeSetBits(facts.get(--earlierCount));
+    int earlierCount = getRelevantFactCount();
+    for (Fact fact : getUnsettledFacts()) {
+      if (fact.getSystemTime() > last.getSystemTime()) {
+        bits |= rules.computeSetBits(fact);
+        earlierCount--;
+      }
     }
     return earlierCount == last.getRelevantFactCount() ? bits : SetBits.ALL;
   }

@@ -125,6 +125,7 @@ public final class Triggers {
         || haveFactsChanged(
             evaluation,
             environment,
+            0,
             new ChartRecords(chart, environment.engineVersion())
                 .iterateRecords(chartTime)
                 .transformAndConcat(RecordHistory::listEffective)
@@ -167,7 +168,11 @@ public final class Triggers {
   static @Nullable Input findChanges(
       Evaluation evaluation, Environment environment, Freshness freshness, RelevantChart chart) {
     Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
-    if (haveFactsChanged(evaluation, environment, chart.getFacts().reversed())
+    if (haveFactsChanged(
+            evaluation,
+            environment,
+            chart.getBase().getSettledFactCount(),
+            chart.getUnsettledFacts().reversed())
         || (environment.isEnabled(EngineFeature.UNREAD_EVIDENCE)
             && hasUnreadChange(evaluation, environment, chart.getTimeline()))) {
       causes.add(Cause.FACTS);
@@ -229,8 +234,11 @@ public final class Triggers {
    * when their count is.
    */
   private static boolean haveFactsChanged(
-      Evaluation evaluation, Environment environment, Iterable<Fact> relevantFacts) {
-    int earlierCount = 0;
+      Evaluation evaluation,
+      Environment environment,
+      int settledCount,
+      Iterable<Fact> relevantFacts) {
+    int earlierCount = settledCount;
     for (Fact fact : relevantFacts) {
       if (fact.getSystemTime() <= evaluation.getSystemTime()) {
         earlierCount++;

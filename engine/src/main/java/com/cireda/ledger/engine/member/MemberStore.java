@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.member;
 
+import com.cireda.ledger.engine.chart.CitedRecords;
 import com.cireda.ledger.engine.event.ActionBatches;
 import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.FlatState;
@@ -10,6 +11,7 @@ import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.timeline.ChartHandle;
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.engine.writes.FeedKey;
 import com.cireda.ledger.engine.writes.WriteContext;
 import com.cireda.ledger.model.AppliedAction;
@@ -22,6 +24,7 @@ import com.cireda.ledger.model.MemberEvent;
 import com.cireda.ledger.model.MemberState;
 import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.RecommendationVersion;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -167,6 +170,21 @@ public final class MemberStore {
     return stored == null
         ? Evaluation.getDefaultInstance()
         : Messages.parse(Evaluation.parser(), stored);
+  }
+
+  /** Reads the committed state, and not the cached one. */
+  public CitedRecords readCitedRecords(String memberId) {
+    FlatState latest = FlatEvent.of(readLatest(Table.EVENTS, Keys.encode(memberId))).state();
+    MemberState state = latest == null ? MemberState.getDefaultInstance() : latest.toMessage();
+    var keys = new HashSet<RecordKey>();
+    for (RecommendationState recommendation : state.getRecommendationsList()) {
+      if (!recommendation.hasWithdrawal()) {
+        RecommendationVersion version = getVersion(memberId, recommendation);
+        version.getSupportingList().forEach(fact -> keys.add(RecordKey.of(fact)));
+        version.getContradictingList().forEach(fact -> keys.add(RecordKey.of(fact)));
+      }
+    }
+    return new CitedRecords(state.getEvaluation().getSystemTime(), keys);
   }
 
   public boolean isInFeed(FeedKey key) {

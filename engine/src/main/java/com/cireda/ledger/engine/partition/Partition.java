@@ -4,10 +4,11 @@ import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.actions.SyncApplication;
 import com.cireda.ledger.engine.actions.SyncSlice;
 import com.cireda.ledger.engine.catalog.Catalog;
-import com.cireda.ledger.engine.chart.ChartCache;
 import com.cireda.ledger.engine.chart.ChartStore;
 import com.cireda.ledger.engine.chart.DependencyRows;
 import com.cireda.ledger.engine.chart.MessageArchive;
+import com.cireda.ledger.engine.chart.RuleInputCache;
+import com.cireda.ledger.engine.chart.SnapshotThresholds;
 import com.cireda.ledger.engine.evaluation.ApplyContext;
 import com.cireda.ledger.engine.evaluation.DueMemberScanner;
 import com.cireda.ledger.engine.evaluation.EvaluationPreparer;
@@ -68,7 +69,7 @@ public final class Partition {
   public Partition(
       int number,
       long cacheBytes,
-      ChartCache chartCache,
+      SnapshotThresholds thresholds,
       MemberCache memberCache,
       KeyValueReader reader) {
     this.memberCache = memberCache;
@@ -80,7 +81,12 @@ public final class Partition {
         new CachedCharts(
             reader, memberCache, id -> store.getHeads().findLastAppendTime(Keys.encode(id)));
     scanner = new DueMemberScanner(reader);
-    charts = new ChartStore(number, reader, chartCache, this::recordFacts);
+    charts =
+        new ChartStore(
+            number,
+            reader,
+            new RuleInputCache(memberCache, thresholds, store::readCitedRecords),
+            this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
     memberUpdates = new MemberUpdates(store, charts, evaluator);
     reader.visitRecentHistory(
@@ -189,6 +195,7 @@ public final class Partition {
   public void prepareMember(Catalog catalog, long committedTime, String memberId) {
     if (memberCache.isEnabled() && !catalog.getSuspensions().isSuspended(memberId, committedTime)) {
       Environment environment = catalog.getEnvironments().get(committedTime);
+      charts.prepareSnapshot(memberId, store.readEvaluation(memberId), environment);
       var _ = cachedCharts.findOrDeriveChart(memberId, environment, committedTime);
     }
   }

@@ -50,10 +50,18 @@ final class AuthorStops {
             && isStatedByClinician(fact)
             // A standing recommendation keeps its support, which the stop then contradicts.
             && !context.isNonExpiring(fact)
+            && !hasEnded(fact, shift, context)
             && stopsByKey.get().get(createKey(fact)).reversed().stream()
                 .anyMatch(stop ->
                     stop.start() >= fact.start()
                         && Findings.wasRecordedBefore(fact.fact(), stop.fact()));
+  }
+
+  /** Such a statement needs no stop, whose deadlines would then depend on an expired fact. */
+  private static boolean hasEnded(IndexedFact fact, long shift, EvaluationContext context) {
+    return context.isEnabled(EngineFeature.FACT_HORIZONS)
+        && !fact.hasImpreciseDate()
+        && fact.end() <= context.getNow() - shift;
   }
 
   private static boolean isStatedByClinician(IndexedFact fact) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.engine.rules;
 
 import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.model.Source;
+import com.google.common.collect.ImmutableSetMultimap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -33,6 +34,8 @@ final class BundleCompiler {
   private final Map<String, ValueSet> usedSets = new LinkedHashMap<>();
   private final Set<String> ruleIds = new HashSet<>();
   private final SetUsage usage = new SetUsage();
+  private final ImmutableSetMultimap.Builder<Integer, SetRead> readsBySet =
+      ImmutableSetMultimap.builder();
   private int bindingCount;
   private int nodeCount;
 
@@ -58,6 +61,7 @@ final class BundleCompiler {
         usedSets,
         parser.getDeclaredIngredients(),
         Classifier.of(format, usedSets, unrelatedSets, compiler.usage, parser.getCodeNames()),
+        compiler.readsBySet.build(),
         compiler.bindingCount);
   }
 
@@ -101,6 +105,10 @@ final class BundleCompiler {
 
   SetUsage getUsage() {
     return usage;
+  }
+
+  void addRead(SetRead read) {
+    readsBySet.put(read.setIndex(), read);
   }
 
   int allocateBindingIndex() {

@@ -4,10 +4,13 @@ import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.terminology.Code;
 import com.cireda.ledger.engine.terminology.Terminology;
 import com.cireda.ledger.engine.terminology.Vocabulary;
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.SettledFactSets;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,7 @@ final class CompiledBundle implements RuleBundle {
   private final List<ValueSet> usedSets;
   private final List<ValueSetParser.Ingredient> ingredients;
   private final Classifier classifier;
+  private final SetMultimap<Integer, SetRead> readsBySet;
   private final boolean readsDrugsAndAllergies;
   private final int setCount;
   private final int bindingCount;
@@ -38,7 +43,9 @@ final class CompiledBundle implements RuleBundle {
       List<ValueSet> usedSets,
       List<ValueSetParser.Ingredient> ingredients,
       Classifier classifier,
+      SetMultimap<Integer, SetRead> readsBySet,
       int bindingCount) {
+    this.readsBySet = readsBySet;
     this.ingredients = ingredients;
     this.classifier = classifier;
     this.compiledRules = compiledRules;
@@ -80,6 +87,24 @@ final class CompiledBundle implements RuleBundle {
     var index = new FactIndex(classifier, DateBound.WIDEST, setCount);
     facts.forEach(fact -> index.putRecord(index.size(), List.of(fact)));
     return index;
+  }
+
+  @Override
+  public SettledFactSets settleFacts(
+      FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
+    var input =
+        new RuleInput(
+            Demographics.getDefaultInstance(), facts, systemTime, Set.of(), _ -> List.of());
+    var expiry =
+        new FactExpiry(
+            compiledRules,
+            readsBySet,
+            createContext(input, facts, DateReading.WIDEST, Set.of(), null));
+    return SettledFacts.encodeFacts(
+        facts,
+        fact ->
+            isSettled.test(FactIndex.getRecordNumber(fact))
+                && (!expiry.hasExpired(fact) || citedRecords.contains(RecordKey.of(fact.fact()))));
   }
 
   @Override
@@ -131,7 +156,8 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private RuleBundle withClassifier(Classifier newClassifier) {
-    return new CompiledBundle(compiledRules, usedSets, ingredients, newClassifier, bindingCount);
+    return new CompiledBundle(
+        compiledRules, usedSets, ingredients, newClassifier, readsBySet, bindingCount);
   }
 
   @Override

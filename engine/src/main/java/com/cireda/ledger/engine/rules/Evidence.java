@@ -1,10 +1,10 @@
 package com.cireda.ledger.engine.rules;
 
-import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Collects a finding's evidence without duplicates, in the order of the rule's lists and newest
@@ -14,8 +14,10 @@ final class Evidence {
   private final FactIndex inputFacts;
   private final List<Fact> supporting = new ArrayList<>();
   private final List<Fact> contradicting = new ArrayList<>();
-  private final BitSet supportingRecordIndexes = new BitSet();
-  private final BitSet contradictingIndexes = new BitSet();
+
+  // Arrival orders.
+  private final Set<Long> supportingRecordFacts = new HashSet<>();
+  private final Set<Long> contradictingFacts = new HashSet<>();
 
   /** The variants of a record must be adjacent in {@code inputFacts}. */
   Evidence(FactIndex inputFacts) {
@@ -24,18 +26,23 @@ final class Evidence {
 
   void addSupporting(List<IndexedFact> facts) {
     for (IndexedFact fact : facts.reversed()) {
-      if (!supportingRecordIndexes.get(inputFacts.findPosition(fact.arrivalOrder()))) {
+      if (supportingRecordFacts.add(fact.arrivalOrder())) {
         supporting.add(fact.fact());
-        supportingRecordIndexes.set(inputFacts.findPosition(fact.arrivalOrder()));
-        addVariants(fact, -1);
-        addVariants(fact, 1);
+        for (IndexedFact variant : inputFacts.listVariants(fact)) {
+          supportingRecordFacts.add(variant.arrivalOrder());
+          addContradicting(variant);
+        }
       }
     }
   }
 
   void addContradicting(List<IndexedFact> facts) {
-    for (IndexedFact fact : facts.reversed()) {
-      addContradicting(inputFacts.findPosition(fact.arrivalOrder()));
+    facts.reversed().forEach(this::addContradicting);
+  }
+
+  private void addContradicting(IndexedFact fact) {
+    if (contradictingFacts.add(fact.arrivalOrder())) {
+      contradicting.add(fact.fact());
     }
   }
 
@@ -45,25 +52,5 @@ final class Evidence {
 
   List<Fact> getContradicting() {
     return contradicting;
-  }
-
-  private void addVariants(IndexedFact fact, int step) {
-    for (int index = inputFacts.findPosition(fact.arrivalOrder()) + step;
-        index >= 0 && index < inputFacts.size() && isSameRecord(fact.fact(), inputFacts.get(index));
-        index += step) {
-      supportingRecordIndexes.set(index);
-      addContradicting(index);
-    }
-  }
-
-  private void addContradicting(int inputIndex) {
-    if (!contradictingIndexes.get(inputIndex)) {
-      contradictingIndexes.set(inputIndex);
-      contradicting.add(inputFacts.get(inputIndex));
-    }
-  }
-
-  private static boolean isSameRecord(Fact first, Fact second) {
-    return RecordKey.of(first).equals(RecordKey.of(second));
   }
 }

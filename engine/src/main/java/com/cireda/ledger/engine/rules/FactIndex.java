@@ -1,6 +1,8 @@
 package com.cireda.ledger.engine.rules;
 
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.SettledFactSets;
 import com.google.common.collect.Lists;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A member's effective, relevant facts in order of their records' first arrival, indexed by value
  * set. It can be updated record by record, so that an evaluation costs what the rules read and not
- * the chart. For one thread at a time.
+ * the chart. The settled facts of a snapshot are decoded when their set, or the list, is first
+ * read. For one thread at a time.
  */
 public final class FactIndex extends AbstractList<Fact> implements RandomAccess {
   private static final Comparator<IndexedFact> ARRIVAL_ORDER =
@@ -26,7 +29,16 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
 
   private final Classifier classifier;
   private final DateBound bound;
+
+  /** Those that {@link #putRecord} added. */
   private final List<IndexedFact> facts = new ArrayList<>();
+
+  private @Nullable SettledFacts settled;
+  private final BitSet decodedSets = new BitSet();
+
+  /** With the settled ones; built on first use. */
+  private @Nullable List<IndexedFact> allFacts;
+
   private final @Nullable SortedFacts[] factsBySet;
 
   /** The facts that may belong to any value set, and the archives. */
@@ -44,14 +56,43 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
     factsBySet = new SortedFacts[setCount];
   }
 
+  /** Adds the result of {@link RuleBundle#settleFacts} to an index that is still empty. */
+  public void restoreSettled(SettledFactSets sets) {
+    settled = new SettledFacts(sets, classifier);
+  }
+
+  /** Returns whether {@code fact} can make a rule read the facts that a snapshot has omitted. */
+  public static boolean preventsExpiry(Fact fact) {
+    return FactExpiry.preventsExpiry(fact);
+  }
+
+  /** Returns whether the record has one fact, which rules read only through its value sets. */
+  public boolean canSettle(int recordNumber) {
+    int position = findPosition(getFirstOrder(recordNumber));
+    if (findPosition(getFirstOrder(recordNumber + 1)) != position + 1) {
+      return false;
+    }
+    IndexedFact fact = facts.get(position);
+    return !fact.hasUnknownCode() && !fact.isArchive() && !preventsExpiry(fact.fact());
+  }
+
+  /** Returns the facts that {@link #putRecord} added, which needs no decoding. */
+  public List<Fact> getUnsettledFacts() {
+    return Lists.transform(facts, IndexedFact::fact);
+  }
+
+  /** Returns the size of the settled facts that have been decoded. */
+  public int getDecodedBytes() {
+    return settled == null ? 0 : settled.getDecodedBytes();
+  }
+
   /** Replaces the facts of the record whose first arrival has the rank {@code recordNumber}. */
   public void putRecord(int recordNumber, List<Fact> variants) {
-    long firstOrder = (long) recordNumber << Integer.SIZE;
+    allFacts = null;
+    long firstOrder = getFirstOrder(recordNumber);
     int position = findPosition(firstOrder);
     int end = position;
-    for (;
-        end < facts.size() && facts.get(end).arrivalOrder() >> Integer.SIZE == recordNumber;
-        end++) {
+    for (; end < facts.size() && getRecordNumber(facts.get(end)) == recordNumber; end++) {
       updateIndexes(facts.get(end), false);
     }
     if (end > position) {
@@ -67,16 +108,54 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
 
   @Override
   public Fact get(int index) {
-    return facts.get(index).fact();
+    return getAllFacts().get(index).fact();
   }
 
   @Override
   public int size() {
-    return facts.size();
+    return facts.size() + (settled == null ? 0 : settled.size());
   }
 
-  /** Returns the index of the first fact at or after {@code arrivalOrder}. */
-  int findPosition(long arrivalOrder) {
+  static long getFirstOrder(int recordNumber) {
+    return (long) recordNumber << Integer.SIZE;
+  }
+
+  static int getRecordNumber(IndexedFact fact) {
+    return (int) (fact.arrivalOrder() >> Integer.SIZE);
+  }
+
+  /** Lists the other facts of the record: the earlier ones and then the later, nearest first. */
+  List<IndexedFact> listVariants(IndexedFact fact) {
+    int position = findPosition(fact.arrivalOrder());
+    if (position == facts.size() || facts.get(position).arrivalOrder() != fact.arrivalOrder()) {
+      return List.of();
+    }
+    var variants = new ArrayList<IndexedFact>(0);
+    RecordKey key = RecordKey.of(fact.fact());
+    for (int step = -1; step <= 1; step += 2) {
+      for (int index = position + step;
+          index >= 0 && index < facts.size() && key.equals(RecordKey.of(facts.get(index).fact()));
+          index += step) {
+        variants.add(facts.get(index));
+      }
+    }
+    return variants;
+  }
+
+  private List<IndexedFact> getAllFacts() {
+    if (settled == null) {
+      return facts;
+    }
+    if (allFacts == null) {
+      allFacts = settled.decodeAll();
+      allFacts.addAll(facts);
+      allFacts.sort(ARRIVAL_ORDER);
+    }
+    return allFacts;
+  }
+
+  /** Returns the index of the first unsettled fact at or after {@code arrivalOrder}. */
+  private int findPosition(long arrivalOrder) {
     if (facts.isEmpty() || facts.getLast().arrivalOrder() < arrivalOrder) {
       return facts.size();
     }
@@ -90,13 +169,36 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
     return classifier == other;
   }
 
+  int getSetCount() {
+    return factsBySet.length;
+  }
+
   @Nullable SortedFacts findSet(int setIndex) {
+    if (settled != null && !decodedSets.get(setIndex)) {
+      decodedSets.set(setIndex);
+      for (IndexedFact fact : settled.decodeSet(setIndex)) {
+        updateSet(setIndex, fact, true);
+      }
+    }
     SortedFacts set = factsBySet[setIndex];
     return set == null || set.isEmpty() ? null : set;
   }
 
+  /** Returns a view whose size needs no decoding. */
   List<IndexedFact> getIndexedFacts() {
-    return facts;
+    return settled == null
+        ? facts
+        : new AbstractList<>() {
+          @Override
+          public IndexedFact get(int index) {
+            return getAllFacts().get(index);
+          }
+
+          @Override
+          public int size() {
+            return FactIndex.this.size();
+          }
+        };
   }
 
   Collection<IndexedFact> getUnknownFacts() {
@@ -104,7 +206,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   }
 
   boolean hasFill() {
-    return fillCount > 0;
+    return fillCount > 0 || (settled != null && settled.hasFill());
   }
 
   boolean hasImpreciseDate() {
@@ -119,9 +221,15 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   FactIndex getNarrowIndex() {
     if (narrowIndex == null) {
       narrowIndex = new FactIndex(classifier, DateBound.NARROWEST, factsBySet.length);
+      narrowIndex.settled = settled;
       facts.forEach(fact -> updateNarrowIndex(fact, true));
     }
     return Objects.requireNonNull(narrowIndex);
+  }
+
+  static boolean isInDrugsAndAllergies(IndexedFact indexed) {
+    return ValueSet.isDrugOrAllergy(indexed.fact())
+        && indexed.classification().status() != Classification.Status.IGNORED;
   }
 
   private void updateIndexes(IndexedFact indexed, boolean isAdded) {
@@ -130,8 +238,7 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
     for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
       updateSet(index, indexed, isAdded);
     }
-    if (ValueSet.isDrugOrAllergy(fact)
-        && indexed.classification().status() != Classification.Status.IGNORED) {
+    if (isInDrugsAndAllergies(indexed)) {
       updateSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX, indexed, isAdded);
     }
     if (indexed.hasUnknownCode() || indexed.isArchive()) {

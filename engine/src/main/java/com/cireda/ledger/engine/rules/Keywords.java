@@ -40,7 +40,12 @@ record Keywords(List<String> phrases) {
   }
 
   static boolean hasLetter(String text) {
-    return text.chars().anyMatch(Character::isLetter);
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isLetter(text.charAt(index))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean isEmpty() {

@@ -1,10 +1,14 @@
 package com.cireda.ledger.engine.rules;
 
 import com.cireda.ledger.engine.terminology.Vocabulary;
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.SettledFactSets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
@@ -21,6 +25,19 @@ public interface RuleBundle {
    * them again.
    */
   FactIndex indexFacts(List<Fact> facts);
+
+  /**
+   * Encodes those {@code facts} of settled records that are cited, or that a rule may read from
+   * {@code systemTime} on. Assessments without the others are the same until a fact is replaced, or
+   * one arrives that {@link FactIndex#preventsExpiry}.
+   *
+   * @param isSettled tests the number of a record, whose one fact must pass {@link
+   *     FactIndex#canSettle}
+   */
+  default SettledFactSets settleFacts(
+      FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
+    throw new IllegalArgumentException("facts were indexed by another bundle");
+  }
 
   /** Returns whether no coding of the active {@code fact} has a known meaning. */
   boolean isUnclassified(Fact fact);

@@ -54,6 +54,7 @@ final class Scope {
   private final List<ValueSet> ruleSets;
   private final Map<String, BitSet> sourceSetsByName = new HashMap<>();
   private final Map<String, Variable> bindings = new HashMap<>();
+  private final HorizonAnalysis horizons;
 
   /**
    * Appends the compiled expressions to {@code logicTerms}, and their value sets to {@code
@@ -63,6 +64,7 @@ final class Scope {
     this.ruleSets = ruleSets;
     this.compiler = compiler;
     this.logicTerms = logicTerms;
+    horizons = new HorizonAnalysis(compiler::addRead);
   }
 
   static void checkName(String name, YamlNode node) {
@@ -134,6 +136,11 @@ final class Scope {
               + type.name());
     }
     nodes.forEach(this::recordSelection);
+    if (allowedTypes.equals(BINDING_TYPES)) {
+      horizons.declareBinding(role, parsed.getExpr());
+    } else {
+      horizons.analyzeExpression(parsed.getExpr());
+    }
     if (type.equals(RuleFunctions.CODES)) {
       sourceSetsByName.put(role, findSourceSets(parsed.getExpr()));
     }
@@ -189,6 +196,7 @@ final class Scope {
     }
     ValueSet valueSet = compiler.useValueSet(name, source);
     ruleSets.add(valueSet);
+    horizons.declareValueSet(name, valueSet);
     sourceSetsByName.computeIfAbsent(name, _ -> new BitSet()).set(valueSet.index());
     return new Variable.Codes(valueSet);
   }

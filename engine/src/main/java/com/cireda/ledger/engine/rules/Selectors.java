@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Selects facts of a value set by what they state, as docs/rules.md defines each term. */
 final class Selectors {
-  private static final long CLAIM_DIAGNOSIS_MICROS = 365 * TimeFilters.DAY_MICROS;
+  static final long CLAIM_DIAGNOSIS_MICROS = 365 * TimeFilters.DAY_MICROS;
   private static final Map<String, Fact.Type> TYPES_BY_NAME =
       Stream.of(Fact.Type.values())
           .filter(type -> type != Fact.Type.TYPE_UNSPECIFIED && type != Fact.Type.UNRECOGNIZED)

@@ -77,7 +77,7 @@ final class SortedFacts {
     return started;
   }
 
-  private List<IndexedFact> getSorted() {
+  List<IndexedFact> getSorted() {
     if (!isSorted) {
       Collections.sort(facts);
       isSorted = true;

@@ -79,7 +79,7 @@ final class TimeFilters {
   }
 
   /** Without an end, a state continues, whereas a visit, service or measurement is an instant. */
-  private static boolean isOngoing(IndexedFact fact) {
+  static boolean isOngoing(IndexedFact fact) {
     return !fact.fact().hasValidTo()
         && switch (fact.fact().getType()) {
           case CONDITION, ALLERGY, MEDICATION_ORDER, MEDICATION_STATEMENT -> true;

@@ -9,6 +9,8 @@ public enum CacheCounter {
   CASELOADS,
   /** A hit is a sync's slice that the apply loop decided without a worker. */
   HEADS,
+  /** A miss is an evaluation that loaded a whole chart to replace its snapshot. */
+  RULE_INPUTS,
   /** Rendered recommendation versions. */
   VERSIONS,
   /** New and replaced versions, and the facts that explain a withdrawal. */

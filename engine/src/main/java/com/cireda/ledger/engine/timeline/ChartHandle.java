@@ -6,13 +6,10 @@ import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.storage.WireWriter;
-import com.cireda.ledger.model.BlockTime;
 import com.cireda.ledger.model.Chart;
-import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.ChartIndex;
 import com.cireda.ledger.model.ChartOutline;
 import com.cireda.ledger.model.ChartTail;
-import com.cireda.ledger.model.EncodedChart;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -37,8 +34,6 @@ public record ChartHandle(
     List<byte[]> unsealedSegments) {
   private static final Parser<ChartTail> TAIL_PARSER =
       DiscardUnknownFieldsParser.wrap(ChartTail.parser());
-  private static final Parser<BlockTime> BLOCK_TIME_PARSER =
-      DiscardUnknownFieldsParser.wrap(BlockTime.parser());
   private static final byte[] NO_BYTES = new byte[0];
 
   /** A larger legacy chart is compacted in memory while it is read. */
@@ -92,35 +87,15 @@ public record ChartHandle(
   }
 
   /**
-   * Reads the blocks after {@code systemTime}, at which the legacy chart must have been complete,
-   * and no segment that precedes them.
-   */
-  public static List<ChartBlock> readBlocksAfter(
-      KeyValueReader reader, String holder, long systemTime) {
-    byte[] segment = readTail(reader, Keys.encode(holder));
-    var newestFirst = new ArrayList<ChartBlock>();
-    ChartIndex index = parseTail(segment).getIndex();
-    for (int number = index.getSegmentFactCountsCount();
-        ;
-        segment = readSegment(reader, holder, index.getFirstSegment() + --number)) {
-      for (ByteString encoded :
-          Messages.parseAliased(EncodedChart.parser(), segment).getBlocksList().reversed()) {
-        if (Messages.parse(BLOCK_TIME_PARSER, encoded).getSystemTime() <= systemTime) {
-          return newestFirst.reversed();
-        }
-        newestFirst.add(Messages.parse(ChartBlock.parser(), encoded));
-      }
-      if (number == 0) {
-        return newestFirst.reversed();
-      }
-    }
-  }
-
-  /**
    * Returns a serialized {@code Chart} of the blocks after {@code systemTime}, at which the legacy
    * chart must have been complete. Returns null if they exceed {@code maxBytes} or span a rollover.
    */
   public byte @Nullable [] copyBlocksAfter(long systemTime, int maxBytes) {
+    return copyBlocksAfter(systemTime, 0, maxBytes);
+  }
+
+  /** The same, without reading the {@code segmentCount} segments that were sealed by that time. */
+  public byte @Nullable [] copyBlocksAfter(long systemTime, int segmentCount, int maxBytes) {
     if (index.getStartedAt() > systemTime) {
       return null;
     }
@@ -138,7 +113,7 @@ public record ChartHandle(
       if (byteCount > maxBytes) {
         return null;
       }
-      if (later.size() < blocks.size() || number == 0) {
+      if (later.size() < blocks.size() || number <= segmentCount) {
         var chart = new WireWriter(byteCount);
         newestFirst.reversed().forEach(block -> chart.putBytes(Chart.BLOCKS_FIELD_NUMBER, block));
         return chart.toByteArray();
@@ -182,6 +157,11 @@ public record ChartHandle(
 
   private static int countStreamedPages(ChartIndex index) {
     return LegacyPageRead.countPages(index.getStreamedLegacyBytes());
+  }
+
+  /** Returns whether loading the chart compacts or streams what release 0.1.0 stored. */
+  public boolean hasLargeLegacyChart() {
+    return getLegacyBytes() > 0;
   }
 
   /** Returns the size of the legacy chart, or zero if the segments hold its facts. */

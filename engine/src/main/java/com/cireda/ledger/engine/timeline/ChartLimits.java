@@ -41,6 +41,16 @@ public final class ChartLimits {
         .build();
   }
 
+  /** Returns whether {@code timeline} lacks rows of any identifier because of the limits. */
+  public static boolean hasMarker(Timeline timeline) {
+    return timeline.getRecords().keySet().stream()
+        .anyMatch(key -> key.recordId().equals(MARKER_RECORD_ID));
+  }
+
+  public static boolean isMarker(Fact fact) {
+    return fact.getRecordId().equals(MARKER_RECORD_ID);
+  }
+
   /** Returns whether {@code timeline} lacks rows of an identifier because of the limits. */
   public static boolean isTruncated(Timeline timeline, String sourceId, String patientId) {
     return timeline.getRecords().containsKey(new RecordKey(sourceId, patientId, MARKER_RECORD_ID));
@@ -63,7 +73,7 @@ public final class ChartLimits {
   }
 
   /** The remaining quarter exceeds what is appended between two compactions. */
-  static boolean isNearlyFull(ChartIndex index) {
+  public static boolean isNearlyFull(ChartIndex index) {
     return index.getFactCount() > MAX_FACT_COUNT / 4 * 3
         || index.getByteCount() > MAX_BYTES / 4 * 3
         || index.getUsagesList().stream()

@@ -190,8 +190,13 @@ public final class RecordHistory {
             .anyMatch(this::isReplacedVariant);
   }
 
-  boolean hasPrefixRetraction() {
+  public boolean hasPrefixRetraction() {
     return highestPrefixRevision >= 0;
+  }
+
+  /** Returns the record whose id is the longest retracted prefix of this one's, if any. */
+  public @Nullable RecordHistory findCoveringRecord() {
+    return coveringRecord;
   }
 
   /**

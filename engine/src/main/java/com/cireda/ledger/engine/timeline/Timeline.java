@@ -3,6 +3,7 @@ package com.cireda.ledger.engine.timeline;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Identifier;
+import com.cireda.ledger.model.TimelineState;
 import com.google.common.base.Strings;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timeline {
   /** Interning halves the heap of a large chart, and only slows a small one. */
-  private static final int MAX_UNINTERNED_FACT_COUNT = 1000;
+  private static final int MAX_UNINTERNED_RECORD_COUNT = 1000;
 
   private final Map<String, String> internedTexts = new HashMap<>();
   private final Map<RecordKey, RecordHistory> records = new LinkedHashMap<>();
@@ -59,6 +60,37 @@ public final class Timeline {
     blocks.forEach(block -> timeline.addRevisions(block, includesRecord, _ -> {}));
     timeline.linkPrefixRetractions();
     return timeline;
+  }
+
+  /** Returns the timeline that {@link #saveRecords} described. */
+  public static Timeline restoreRecords(TimelineState state, int engineVersion) {
+    var timeline = new Timeline(engineVersion);
+    timeline.factCount = state.getFactCount();
+    timeline.lastRevisedAt = state.getLastRevisedAt();
+    for (TimelineState.Record saved : state.getRecordsList()) {
+      var history = new RecordHistory(saved.getNumber(), engineVersion);
+      saved.getRevisionsList().forEach(history::add);
+      timeline.records.put(RecordKey.of(saved.getRevisions(0)), history);
+      if (history.hasPrefixRetraction()) {
+        timeline.prefixRetractions.addPrefix(saved.getRevisions(0).getRecordId());
+      }
+    }
+    timeline.linkPrefixRetractions();
+    return timeline;
+  }
+
+  /** {@code filter} must pass the prefix retractions that cover a record which it passes. */
+  public TimelineState saveRecords(Predicate<RecordHistory> filter) {
+    var state = TimelineState.newBuilder().setFactCount(factCount).setLastRevisedAt(lastRevisedAt);
+    for (RecordHistory history : records.values()) {
+      if (filter.test(history)) {
+        state
+            .addRecordsBuilder()
+            .setNumber(history.getNumber())
+            .addAllRevisions(history.getRevisions());
+      }
+    }
+    return state.build();
   }
 
   public static boolean isFrom(Fact fact, Collection<Identifier> identifiers) {
@@ -121,13 +153,14 @@ public final class Timeline {
       if (includesRecord.test(stored)) {
         Fact fact = stampFact(stored, block.getSystemTime());
         RecordHistory history = records.computeIfAbsent(RecordKey.of(fact), this::createHistory);
-        if (fact.getPrefix() || !history.getRevisions().isEmpty()) {
-          lastRevisedAt = block.getSystemTime();
-        }
         if (fact.getPrefix()) {
           prefixRetractions.addPrefix(fact.getRecordId());
         }
         if (history.add(fact)) {
+          // A compaction drops redeliveries, so they must leave no trace.
+          if (fact.getPrefix() || history.getRevisions().size() > 1) {
+            lastRevisedAt = block.getSystemTime();
+          }
           onChanged.accept(history);
         }
       }
@@ -159,7 +192,8 @@ public final class Timeline {
     if (stored.getSystemTime() == 0) {
       fact.setSystemTime(blockTime);
     }
-    if (++factCount > MAX_UNINTERNED_FACT_COUNT) {
+    factCount++;
+    if (records.size() > MAX_UNINTERNED_RECORD_COUNT) {
       fact.setSourceId(internText(stored.getSourceId()))
           .setPatientId(internText(stored.getPatientId()))
           .setSystem(internText(stored.getSystem()))

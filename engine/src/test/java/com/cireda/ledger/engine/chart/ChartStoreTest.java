@@ -6,6 +6,7 @@ import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.rules.RuleBundles;
 import com.cireda.ledger.engine.storage.KeyValueReader;
+import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.engine.storage.Table;
@@ -17,6 +18,7 @@ import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.testing.Polling;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +30,12 @@ class ChartStoreTest {
   private final Environment environment =
       new Environment(new TreeMap<>(), RuleBundles.compile(RuleBundles.readBundledSource()), 1, 2);
   private final ChartStore charts =
-      new ChartStore(0, createReader(), new ChartCache(64 << 20), (_, _, _) -> {});
+      new ChartStore(
+          0,
+          createReader(),
+          new RuleInputCache(
+              MemberCache.NONE, SnapshotThresholds.DEFAULT, _ -> new CitedRecords(0, Set.of())),
+          (_, _, _) -> {});
   private final Thread competitor =
       Thread.ofPlatform()
           .unstarted(() -> ChartMemory.EVALUATIONS.runAction(Long.MAX_VALUE, () -> {}));
@@ -40,7 +47,7 @@ class ChartStoreTest {
   }
 
   @Test
-  void evaluationOfACachedChartHoldsItsPermit() {
+  void evaluationHoldsItsPermit() {
     Evaluation due =
         Evaluation.newBuilder().setRulesActivatedAt(1).setSystemTime(2).setDueAt(3).build();
     charts.evaluateChanges(

@@ -6,8 +6,8 @@ import com.cireda.ledger.engine.apply.ReplicaHost;
 import com.cireda.ledger.engine.apply.SliceQueue;
 import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.engine.catalog.Catalog;
-import com.cireda.ledger.engine.chart.ChartCache;
 import com.cireda.ledger.engine.partition.ChartRows;
+import com.cireda.ledger.engine.chart.SnapshotThresholds;
 import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
@@ -46,9 +46,6 @@ public final class PartitionReplica extends Replica {
 
   private final Partition partition;
 
-  private static final ChartCache CHART_CACHE =
-      new ChartCache(Runtime.getRuntime().maxMemory() / 8);
-
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
@@ -79,7 +76,7 @@ public final class PartitionReplica extends Replica {
         new Partition(
             number,
             EVENT_CACHE_BYTES / localReplicaCount,
-            CHART_CACHE,
+            SnapshotThresholds.DEFAULT,
             context.cacheOpener().apply(store),
             store);
     charts =

@@ -32,6 +32,12 @@ public final class InMemoryMemberCache implements MemberCache {
     entries.values().removeIf(entry -> entry.systemTime() > systemTime);
   }
 
+  /** Returns an action that makes the present entries reappear. */
+  public Runnable saveEntries() {
+    Map<Key, Entry> saved = Map.copyOf(entries);
+    return () -> entries.putAll(saved);
+  }
+
   public void clear() {
     entries.clear();
   }

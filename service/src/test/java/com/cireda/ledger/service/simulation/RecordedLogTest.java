@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.engine.catalog.CacheSizes;
 import com.cireda.ledger.engine.catalog.Catalog;
-import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.chart.SnapshotThresholds;
 import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.model.CatalogChange;
@@ -128,7 +128,7 @@ class RecordedLogTest {
                 new Partition(
                     number,
                     16 << 10,
-                    new ChartCache(1 << 20, 0),
+                    new SnapshotThresholds(0, 0, 0),
                     new InMemoryMemberCache(),
                     stores.get(number)))
             .toList();

@@ -6,7 +6,7 @@ import com.cireda.ledger.engine.apply.ReplicaHost;
 import com.cireda.ledger.engine.apply.SliceOutline;
 import com.cireda.ledger.engine.apply.SliceQueue;
 import com.cireda.ledger.engine.apply.SliceTask;
-import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.chart.SnapshotThresholds;
 import com.cireda.ledger.engine.evaluation.DueMemberScanner;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.partition.ChartRows;
@@ -80,6 +80,10 @@ final class SimulatedReplica implements ReplicaHost {
     return queue.getOldest() == null ? routedIndex : queue.getOldest().position().index() - 1;
   }
 
+  InMemoryMemberCache getMemberCache() {
+    return memberCache;
+  }
+
   InMemoryStore getStore() {
     return store;
   }
@@ -95,12 +99,12 @@ final class SimulatedReplica implements ReplicaHost {
     routedIndex = flushed.index();
     node.advanceCatalog(routedIndex);
     memberCache.removeEntriesAfter(routedIndex == 0 ? 0 : getSystemTime(routedIndex));
-    // Comparing the nodes also proves that an updated chart equals a loaded one.
+    // Comparing the nodes also proves that a snapshot gives the results of the whole chart.
     partition =
         new Partition(
             number,
             16 << 10,
-            new ChartCache(1 << 20, ignoresMemos ? 0 : Long.MAX_VALUE),
+            new SnapshotThresholds(0, 0, number % 2 * 400),
             ignoresMemos ? MemberCache.NONE : memberCache,
             store);
     queue = new SliceQueue(partition, node.getCatalog(), this);

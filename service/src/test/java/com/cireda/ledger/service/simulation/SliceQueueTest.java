@@ -9,7 +9,7 @@ import com.cireda.ledger.engine.apply.SliceQueue;
 import com.cireda.ledger.engine.apply.SliceTask;
 import com.cireda.ledger.engine.catalog.CacheSizes;
 import com.cireda.ledger.engine.catalog.Catalog;
-import com.cireda.ledger.engine.chart.ChartCache;
+import com.cireda.ledger.engine.chart.SnapshotThresholds;
 import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.rules.RuleBundles;
 import com.cireda.ledger.engine.storage.MemberCache;
@@ -31,7 +31,7 @@ class SliceQueueTest {
   @CsvSource({"other, 1", "updated, 0", "separated, 0"})
   void onlySyncsOfItsMembersWaitForAnIdentityChange(String memberId, int expectedCount) {
     var store = new InMemoryStore();
-    var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), MemberCache.NONE, store);
+    var partition = new Partition(0, 1 << 20, SnapshotThresholds.DEFAULT, MemberCache.NONE, store);
     Catalog catalog = createCatalog();
     var queue = new SliceQueue(partition, catalog, createHostWithoutWorkers());
     var change = Slice.newBuilder();
@@ -62,7 +62,7 @@ class SliceQueueTest {
   /** A sync arrives just after a worker has begun the change. Any further worker runs at once. */
   private int countAnswersDuringChange(boolean isCached) {
     var store = new InMemoryStore();
-    var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), MemberCache.NONE, store);
+    var partition = new Partition(0, 1 << 20, SnapshotThresholds.DEFAULT, MemberCache.NONE, store);
     Catalog catalog = createCatalog();
     var change = Slice.newBuilder();
     change.addMemberUpdatesBuilder().getMemberBuilder().setMemberId("updated");

@@ -1,0 +1,102 @@
+package com.cireda.ledger.engine.rules;
+
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireReader;
+import com.cireda.ledger.engine.storage.WireWriter;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.SettledFactSets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Decodes the facts of a snapshot by value set, each once. For one thread at a time. */
+final class SettledFacts {
+  private final SettledFactSets sets;
+  private final ByteSpan entries;
+  private final Classifier classifier;
+  private final Map<Integer, IndexedFact> decodedByOffset = new HashMap<>();
+  private int decodedBytes;
+
+  SettledFacts(SettledFactSets sets, Classifier classifier) {
+    this.sets = sets;
+    this.classifier = classifier;
+    entries = ByteSpan.of(sets.getEntries().toByteArray());
+  }
+
+  /** Encodes the facts of {@code index} that pass {@code filter}, which must have no variants. */
+  static SettledFactSets encodeFacts(FactIndex index, Predicate<IndexedFact> filter) {
+    var sets = SettledFactSets.newBuilder();
+    var entries = new WireWriter(4 << 10);
+    var offsetsByOrder = new HashMap<Long, Integer>();
+    for (IndexedFact fact : index.getIndexedFacts()) {
+      if (filter.test(fact)) {
+        offsetsByOrder.put(fact.arrivalOrder(), entries.getLength());
+        entries.appendVarint(FactIndex.getRecordNumber(fact));
+        entries.appendDelimited(ByteSpan.of(fact.fact().toByteArray()));
+        sets.setHasFill(
+            sets.getHasFill() || fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE);
+      }
+    }
+    var offsets = new WireWriter(256);
+    for (int setIndex = 0; setIndex < index.getSetCount(); setIndex++) {
+      SortedFacts set = index.findSet(setIndex);
+      offsets.clear();
+      for (IndexedFact fact : set == null ? List.<IndexedFact>of() : set.getSorted()) {
+        Integer offset = offsetsByOrder.get(fact.arrivalOrder());
+        if (offset != null) {
+          offsets.appendVarint(offset);
+        }
+      }
+      sets.addOffsetsBySet(ByteString.copyFrom(offsets.toByteArray()));
+    }
+    return sets.setEntries(entries.toSpan().toByteString())
+        .setEntryCount(offsetsByOrder.size())
+        .build();
+  }
+
+  int size() {
+    return sets.getEntryCount();
+  }
+
+  boolean hasFill() {
+    return sets.getHasFill();
+  }
+
+  int getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  List<IndexedFact> decodeSet(int setIndex) {
+    if (setIndex >= sets.getOffsetsBySetCount() || sets.getOffsetsBySet(setIndex).isEmpty()) {
+      return List.of();
+    }
+    var facts = new ArrayList<IndexedFact>();
+    var offsets = new WireReader(ByteSpan.of(sets.getOffsetsBySet(setIndex).toByteArray()));
+    while (!offsets.isAtEnd()) {
+      facts.add(decodedByOffset.computeIfAbsent((int) offsets.readVarint(), this::decodeEntry));
+    }
+    return facts;
+  }
+
+  /** Returns the facts in arrival order. */
+  List<IndexedFact> decodeAll() {
+    var facts = new ArrayList<IndexedFact>(size());
+    for (var reader = new WireReader(entries); !reader.isAtEnd(); ) {
+      facts.add(decodedByOffset.computeIfAbsent(reader.getOffset(), this::decodeEntry));
+      var _ = reader.readVarint();
+      var _ = reader.readBytes();
+    }
+    return facts;
+  }
+
+  private IndexedFact decodeEntry(int offset) {
+    var reader = new WireReader(new ByteSpan(entries.data(), offset, entries.end()));
+    long arrivalOrder = FactIndex.getFirstOrder((int) reader.readVarint());
+    Fact fact = reader.readBytes().parseMessage(Fact.parser());
+    decodedBytes += reader.getOffset() - offset;
+    return IndexedFact.of(fact, arrivalOrder, DateBound.WIDEST, classifier.classifyFact(fact));
+  }
+}
