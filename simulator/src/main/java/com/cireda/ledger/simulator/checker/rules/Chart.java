@@ -25,6 +25,9 @@ public final class Chart {
   /** The findings of "not taking". */
   private final List<Fact> stops;
 
+  /** False if no two facts are of one record. */
+  private final boolean hasVariants;
+
   private final LocalDate birthDate;
   private final long deceasedAt;
   private final ToLongFunction<Fact> arrivalTimes;
@@ -33,7 +36,7 @@ public final class Chart {
   public Chart(Demographics member, Map<Fact, Long> arrivalTimes) {
     facts = List.copyOf(arrivalTimes.keySet());
     unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
-    stops = Terms.filterFacts(facts, Chart::isStop);
+    stops = Terms.filterFacts(facts, Chart::isStop); hasVariants = facts.stream().map(Fact::recordId).distinct().count() < facts.size();
     this.arrivalTimes =
         fact ->
             fact.isFinding() ? fact.validFrom() : Objects.requireNonNull(arrivalTimes.get(fact));
@@ -54,7 +57,7 @@ public final class Chart {
       Chart base, @Nullable Fact removed, @Nullable Fact added, ToLongFunction<Fact> arrivalTimes) {
     birthDate = base.birthDate;
     deceasedAt = base.deceasedAt;
-    this.arrivalTimes = arrivalTimes;
+    this.arrivalTimes = arrivalTimes; hasVariants = base.hasVariants;
     facts = replaceItem(base.facts, removed, added, _ -> true);
     unclassifiedFacts =
         replaceItem(base.unclassifiedFacts, removed, added, ValueSet::isUnclassified);
@@ -93,6 +96,10 @@ public final class Chart {
 
   public Chart removeFinding(Fact finding) {
     return new Chart(this, finding, null, arrivalTimes);
+  }
+
+  List<Fact> listVariants(Fact fact) {
+    return hasVariants ? Terms.filterFacts(facts, fact::isVariantOf) : List.of();
   }
 
   List<Fact> getStops() {

@@ -17,11 +17,11 @@ record Outcome(Truth truth, Supplier<Finding> finding) {
     Conclusion toConclusion(Chart chart) {
       Set<Fact> allContradicting = new HashSet<>(contradicting);
       for (Fact fact : supporting) {
-        allContradicting.addAll(Terms.filterFacts(chart.getFacts(), fact::isVariantOf));
+        allContradicting.addAll(chart.listVariants(fact));
       }
       boolean citesVariants =
           allContradicting.stream()
-              .anyMatch(fact -> chart.getFacts().stream().anyMatch(fact::isVariantOf));
+              .anyMatch(fact -> !chart.listVariants(fact).isEmpty());
       return new Conclusion(
           severity,
           Fact.collectEvidence(supporting),

@@ -73,7 +73,8 @@ enum ValueSet {
           "http://hl7.org/fhir/sid/icd-10-cm", "ICD",
           "http://www.ama-assn.org/go/cpt", "CPT",
           "http://terminology.hl7.org/CodeSystem/v3-ActCode", "ActCode");
-  private static final Map<Coding, List<ValueSet>> SETS_BY_CODING = new ConcurrentHashMap<>();
+  private static final Pattern SNOMED_ID = Pattern.compile("[1-9]\\d{5,17}");
+private static final Map<Coding, List<ValueSet>> SETS_BY_CODING = new ConcurrentHashMap<>();
 
   private final String definition;
 
@@ -95,10 +96,10 @@ enum ValueSet {
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
     if (fact.isEvent()) {
-      // A SNOMED CT identifier has 6 to 18 digits.
+      
       return !SYSTEM_NAMES.containsKey(fact.system())
           || ("SNOMED".equals(SYSTEM_NAMES.get(fact.system()))
-              && !fact.code().matches("[1-9]\\d{5,17}"));
+              && !SNOMED_ID.matcher(fact.code()).matches());
     }
     return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
         && !List.of("RxNorm", "NDC", "LOINC").contains(SYSTEM_NAMES.getOrDefault(fact.system(), ""))
