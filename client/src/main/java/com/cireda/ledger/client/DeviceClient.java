@@ -88,6 +88,11 @@ public final class DeviceClient {
         CompactFormat.MEDIA_TYPE, CompactCodec.encodeRequest(body, held, incremental));
   }
 
+  /** The same for a caller that builds the message. */
+  public Request createSyncRequest(Wire.SyncRequest message) {
+    return createSyncRequest(CompactFormat.MEDIA_TYPE, message.toByteArray());
+  }
+
   /** Starts an incremental sync, for a caller that can resend fewer actions if the link fails. */
   public ReplyReader openSync(SyncRequest body, HeldPackages held, Wire.Incremental incremental) {
     return new ReplyReader(

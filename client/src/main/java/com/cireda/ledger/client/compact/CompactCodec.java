@@ -64,7 +64,8 @@ public final class CompactCodec {
     return wire.build().toByteArray();
   }
 
-  private static Wire.SyncRequest.Builder createRequest(
+  /** Returns the message that {@link #encodeRequest(SyncRequest, List)} serializes. */
+ public static Wire.SyncRequest.Builder createRequest(
       SyncRequest request, List<Long> heldDigests) {
     if (!canEncode(request)) {
       throw new IllegalArgumentException("actions must have consecutive sequences and known kinds");

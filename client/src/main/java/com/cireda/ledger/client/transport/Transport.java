@@ -76,10 +76,19 @@ public final class Transport implements AutoCloseable {
   public StreamedReply openStream(Request request) {
     var streamed = new ReplyBody();
     Reply reply = awaitResult(startCall(request, streamed)).requireSuccess();
-    InputStream body =
-        reply.status() == 200 ? streamed : new ByteArrayInputStream(reply.wireBody());
+    InputStream body = selectBody(reply, streamed);
     return new StreamedReply(
         reply.status(), reply.compressed() ? Compression.openDecoder(body) : body);
+  }
+
+  /** As {@link #openStream}, for a caller whose listener takes the reply. The body stays compressed. */
+  public InputStream openWireStream(Request request) {
+    var streamed = new ReplyBody();
+    return selectBody(awaitResult(startCall(request, streamed)).requireSuccess(), streamed);
+  }
+
+  private static InputStream selectBody(Reply reply, ReplyBody streamed) {
+    return reply.status() == 200 ? streamed : new ByteArrayInputStream(reply.wireBody());
   }
 
   public TransportOptions getOptions() {

@@ -297,15 +297,7 @@ public final class SimulatedDevice {
             /* clinicianNotices= */ false,
             settings.chart());
     if (isIncremental() && CompactCodec.canEncode(sync)) {
-      HeldPackages offer =
-          heldContent.createOffer(
-              held.stream()
-                  .map(SyncRequest.Held::packageId)
-                  .filter(id -> !withheldIds.contains(id))
-                  .toList());
-      return PreparedSync.ofIncremental(
-          encoder.createIncrementalSyncRequest(sync, offer, incremental.createOptions()),
-          heldContent);
+      return PreparedSync.ofIncremental(createIncrementalRequest(sync), heldContent);
     }
     return PreparedSync.ofCondensed(
         settings.client() == Scenario.Client.JAVA && CompactCodec.canEncode(sync)
@@ -315,6 +307,13 @@ public final class SimulatedDevice {
             : createJsonRequest("sync", sync),
         sync,
         heldContent);
+  }
+
+  /** Equals the request of {@link DeviceClient}, which would digest every held chart again. */
+  private Request createIncrementalRequest(SyncRequest sync) {
+    Wire.SyncRequest offer = heldContent.createOffer(packagesByMemberId.values(), id -> !withheldIds.contains(id)).build();
+    return encoder.createSyncRequest(
+        CompactCodec.createRequest(sync, List.of()).clearHeld().mergeFrom(offer).setIncremental(incremental.createOptions()).build());
   }
 
   private Request createJsonRequest(String resource, Object body) {
@@ -362,8 +361,7 @@ public final class SimulatedDevice {
   }
 
   private void receiveStream(Request request) {
-    StreamedReply reply = transport.getTransport().openStream(request);
-    try (InputStream body = reply.body()) {
+    InputStream body = transport.getTransport().openWireStream(request); try (body) {
       body.transferTo(OutputStream.nullOutputStream());
     } catch (IOException | UnavailableException _) {
       // The request's recorder has what arrived.

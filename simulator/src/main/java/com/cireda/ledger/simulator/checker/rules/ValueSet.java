@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.checker.rules;
 
+import java.util.regex.Pattern;
 import com.cireda.ledger.simulator.population.DrugProducts;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,8 @@
 package com.cireda.ledger.simulator.checker.wire;
 
+import java.util.LinkedHashSet;
+import java.util.Collection;
+import java.util.Set;
 import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.protocol.CompactFormat;
@@ -117,16 +120,22 @@ public final class KnownContent {
   }
 
   /**
-   * Returns the received packages that have {@code packageIds}, for an incremental request. A
-   * package that came as JSON cannot be offered.
+   * Returns the fields of an incremental request that list {@code held}, and offer those of them that {@code isOffered} accepts by id.
+   * A package that came as JSON cannot be offered.
    */
-  public synchronized HeldPackages createOffer(List<String> packageIds) {
-    return new HeldPackages(
-        packageIds.stream()
-            .map(packagesById::get)
-            .filter(Objects::nonNull)
-            .map(KnownPackage::entry)
-            .toList());
+  public synchronized Wire.SyncRequest.Builder createOffer(Collection<PackageSummary> held, Predicate<String> isOffered) {
+    Wire.SyncRequest.Builder request = Wire.SyncRequest.newBuilder();
+    Set<Long> chartDigests = new LinkedHashSet<>();
+    for (PackageSummary summary : held) {
+      var item = Wire.HeldPackage.newBuilder().setMemberId(summary.memberId()).setPackageId(summary.packageId());
+      KnownPackage known = packagesById.get(summary.packageId());
+      if (known != null && isOffered.test(summary.packageId())) {
+        item.setContentTag(known.payload.getContentTag());
+        Optional.ofNullable(known.chartDigest).ifPresent(chartDigests::add);
+      }
+      request.addHeld(item);
+    }
+    return request.addAllHeldDigests(chartDigests);
   }
 
   private void addPackage(Wire.PackageBundle.Entry entry, Wire.Package payload) {
