@@ -136,7 +136,7 @@ search:                       # Finds the highest rate that holds for syncs.seco
   probeSeconds: 10
   initialStep: 0.5            # Smaller if syncs.perSecond is known to be near the result.
   precision: 0.05
-  probeRates: []              # If given, only these probes run, on a schedule that all shards share.
+  probeRates: []              # If given, only these probes run.
 
 aging:                        # With a dayCount, replaces everything but `cluster`.
   dayCount: 0                 # Simulated days, of four phases each.

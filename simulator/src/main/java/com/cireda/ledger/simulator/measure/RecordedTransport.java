@@ -1,5 +1,7 @@
 package com.cireda.ledger.simulator.measure;
 
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import static com.cireda.ledger.simulator.history.Attempt.NOT_SENT;
 import static com.cireda.ledger.simulator.history.Attempt.NO_REPLY;
 
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class RecordedTransport implements AutoCloseable {
   /** Long enough for any scenario's faults; the checker needs every write to end acknowledged. */
   public static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final int MAX_TOKEN_REPLY_BYTES = 4096;
+  private static final Pattern TOKEN = Pattern.compile("(\"token\":\")[^\"]*");
 
   private final HistoryWriter history;
   private final Transport transport;
@@ -58,7 +63,16 @@ public final class RecordedTransport implements AutoCloseable {
   }
 
   public void recordAttempt(Attempt attempt) {
-    history.appendExchange(toExchange(getNodeId(attempt), attempt));
+    Body reply = getReplyBody(attempt);
+    recordAttempt(attempt, getRequestBody(attempt), reply == null ? null : removeToken(reply));
+  }
+
+  /** A history is copied between machines, and the checker needs no token. */
+  private static Body removeToken(Body reply) {
+    if (reply.format() != Body.Format.JSON || reply.bytes().length > MAX_TOKEN_REPLY_BYTES) {
+      return reply;
+    }
+    return Body.of(TOKEN.matcher(new String(reply.decode(), StandardCharsets.UTF_8)).replaceAll("$1").getBytes(StandardCharsets.UTF_8));
   }
 
   public Transport getTransport() {

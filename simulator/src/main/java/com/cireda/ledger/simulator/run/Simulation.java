@@ -60,7 +60,7 @@ public final class Simulation {
    * Runs the steps that {@code options} names. A temporary cluster is stopped afterwards, and its
    * directory is deleted unless the run failed or had a violation.
    *
-   * @return the report, unless the only step was to load
+   * @return the report, unless the only step was to load, or the first shard makes it
    */
   public static Optional<SimulationReport> runScenario(SimulationOptions options, Launcher launcher)
       throws IOException, InterruptedException {
@@ -124,14 +124,26 @@ public final class Simulation {
           observer.awaitRecomputed();
         }
       }
-      if (options.steps().contains(SimulationOptions.Step.RUN)) {
-        applyZoneDelays();
+      if (options.steps().containsAll(Set.of(SimulationOptions.Step.LOAD, SimulationOptions.Step.RUN))) {
+        createBarrier(files.readLastRunNumber()).exchangeValues("load", "loaded");
+      }
+      if (options.steps().contains(SimulationOptions.Step.RUN)) { applyZoneDelays();
         runLoad(observer, cpus);
+      }
+      if (options.steps().contains(SimulationOptions.Step.CHECK) && options.shard().count() > 1) {
+        ShardFiles.gatherFiles(files, createBarrier(files.readLastRunNumber()));
+        if (options.shard().index() > 0) {
+          return Optional.empty();
+        }
       }
       return options.steps().equals(Set.of(SimulationOptions.Step.LOAD))
           ? Optional.empty()
           : Optional.of(createReport(observer));
     }
+  }
+
+  private ShardBarrier createBarrier(int runNumber) throws IOException {
+    return new ShardBarrier(ClusterFile.read(clusterDirectory), runNumber, options.shard());
   }
 
   /** The population is loaded without them. */
@@ -247,7 +259,7 @@ public final class Simulation {
               watermarks,
               processes,
               observer);
-      try (var run = new TimedRun(context, options)) {
+      try (var run = new TimedRun(context, options, createBarrier(plan.runNumber()))) {
         List<PhaseResult> phases = run.runPhases(launcher, cpus);
         files.writeResult(
             new SimulationDirectory.ShardResult(

@@ -52,13 +52,26 @@ record SimulationDirectory(Path root) {
 
   /** Reserves the next run number, which stays used even if the run fails. */
   int reserveRunNumber() throws IOException {
-    int runNumber = readLastRunNumber() + 1;
-    writeFile("last-run", runNumber);
-    return runNumber;
+    return reserveNumber("last-run");
+  }
+
+  /** Counts the checks for which the shards gather their files. */
+  int reserveCheckNumber() throws IOException {
+    return reserveNumber("last-check");
   }
 
   int readLastRunNumber() throws IOException {
-    return readFiles("last-run", Integer.class).stream().findFirst().orElse(0);
+    return readNumber("last-run");
+  }
+
+  private int reserveNumber(String name) throws IOException {
+    int number = readNumber(name) + 1;
+    writeFile(name, number);
+    return number;
+  }
+
+  private int readNumber(String name) throws IOException {
+    return readFiles(name, Integer.class).stream().findFirst().orElse(0);
   }
 
   void writeResult(ShardResult result) throws IOException {

@@ -40,23 +40,8 @@ public record SimulationOptions(
 
   public SimulationOptions {
 
-    if (shard.count() > 1) {
-      if (clusterDirectory == null || steps.size() > 1) {
-        throw new IllegalArgumentException(
-            "--shard-count above 1 needs --dir and a single step in --steps");
-      }
-      if (scenario.syncs().isRelativeToCapacity()
-          && scenario.search().capacity() == 0
-          && steps.contains(Step.RUN)) {
-        throw new IllegalArgumentException(
-            "--shard-count above 1 needs a fixed rate: --set search.capacity or syncs.perSecond");
-      }
-      if (steps.contains(Step.RUN)
-          && scenario.search().enabled()
-          && scenario.search().probeRates().isEmpty()) {
-        throw new IllegalArgumentException(
-            "--shard-count above 1 needs fixed rates: --set search.enabled=false or search.probeRates");
-      }
+    if (shard.count() > 1 && clusterDirectory == null) {
+      throw new IllegalArgumentException("--shard-count above 1 needs --dir");
     }
   }
 }

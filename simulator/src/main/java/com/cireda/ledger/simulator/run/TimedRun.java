@@ -36,21 +36,18 @@ final class TimedRun implements AutoCloseable {
   /** The time that workers get to compute their schedules. */
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
-  /** Between two scheduled probes, for the last replies and recomputations of the first. */
-  private static final Duration PROBE_GAP = Duration.ofSeconds(8);
-
   private static final double INITIAL_PROBE_RATE = 1000;
   private static final int READS_PER_MEMBER = 4;
 
   private final EventContext context;
   private final SimulationOptions options;
-  private final Scenario scenario;
+  private final ShardBarrier barrier; private final Scenario scenario;
   private final List<WorkerHandle> workers = new ArrayList<>();
   private final List<ProcessHandle> tabletProcesses = new ArrayList<>();
   private final Map<String, EventRunner> eventRunners = new LinkedHashMap<>();
   private final List<PhaseResult> results = new ArrayList<>();
 
-  TimedRun(EventContext context, SimulationOptions options) {
+  TimedRun(EventContext context, SimulationOptions options, ShardBarrier barrier) { this.barrier = barrier;
     this.context = context;
     this.options = options;
     scenario = options.scenario();
@@ -65,7 +62,7 @@ final class TimedRun implements AutoCloseable {
     double rate = scenario.syncs().perSecond();
     if (search.enabled() && !search.probeRates().isEmpty()) {
       warmUp(search.probeRates().getFirst());
-      runScheduledProbes();
+      for (double probeRate : search.probeRates()) { runPhase(probeRate, Phase.Kind.PROBE); }
     } else if (search.enabled()) {
       warmUp(rate);
       RateSearch.findRate(rate, search.initialStep(), search.precision(), this::runTrial);
@@ -129,25 +126,13 @@ final class TimedRun implements AutoCloseable {
 
   private boolean runTrial(double syncsPerSecond, boolean isProbe)
       throws IOException, InterruptedException {
-    return runPhase(syncsPerSecond, isProbe ? Phase.Kind.PROBE : Phase.Kind.FULL)
-        .isSustained(scenario);
+    PhaseResult result = runPhase(syncsPerSecond, isProbe ? Phase.Kind.PROBE : Phase.Kind.FULL);
+    return barrier.agreeOnSustained(result.phase().index(), result.isSustained(scenario));
   }
 
   private void finishWorkers() throws IOException, InterruptedException {
     for (WorkerHandle worker : workers) {
       worker.finishWork();
-    }
-  }
-
-  /** Shards exchange no results, so each stops when a probe runs into the start of the next. */
-  private void runScheduledProbes() throws IOException, InterruptedException {
-    Instant start = chooseStart();
-    for (double rate : scenario.search().probeRates()) {
-      if (start.isBefore(Instant.now())) {
-        return;
-      }
-      runPhase(start, rate, Phase.Kind.PROBE);
-      start = start.plusMillis((long) (scenario.search().probeSeconds() * 1000)).plus(PROBE_GAP);
     }
   }
 
@@ -232,12 +217,10 @@ final class TimedRun implements AutoCloseable {
     return result;
   }
 
-  /** Without {@code --start-at}, waits for the other shards. */
+  /** Waits for the other shards. */
   private Instant awaitEarliestStart() throws IOException, InterruptedException {
     Instant earliest = Instant.now().plus(START_DELAY);
-    return options.shard().count() == 1 || options.startAt() != null
-        ? earliest
-        : new ShardBarrier(context.plan(), options.shard()).agreeOnStart(results.size(), earliest);
+    return options.shard().count() == 1 ? earliest : barrier.agreeOnStart(results.size(), earliest);
   }
 
   private Instant chooseStart() throws IOException, InterruptedException {

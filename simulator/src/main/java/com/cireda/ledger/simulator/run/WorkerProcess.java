@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.run;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
@@ -16,6 +17,9 @@ final class WorkerProcess implements WorkerHandle {
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+PerfDisableSharedMem",
+          // Otherwise only the thread that ran out of memory ends, and the others wait for it.
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+DisplayVMOutputToStderr",
           "-Dio.netty.leakDetection.level=disabled",
           // Standard output carries the protocol.
           "-Xlog:disable",
@@ -29,8 +33,11 @@ final class WorkerProcess implements WorkerHandle {
   private static final List<String> LOW_CPU_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
+  /** The exit status after SIGKILL. */
+  private static final int KILLED_STATUS = 137;
+
   private final WorkerTask task;
-  private final Process process;
+  private final Process process; private final Thread errorCopier;
 
   WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerTask task) throws IOException {
     this.task = task;
@@ -47,8 +54,7 @@ final class WorkerProcess implements WorkerHandle {
       builder.command().addAll(0, List.of("taskset", "--cpu-list", cpus.loadCpus()));
     }
     process = builder.start();
-    Thread.ofPlatform()
-        .daemon()
+    errorCopier = Thread.ofPlatform().daemon()
         .start(() -> process.errorReader(UTF_8).lines().forEach(System.err::println));
     WorkerMain.writeLine(task, process.getOutputStream());
   }
@@ -103,10 +109,14 @@ final class WorkerProcess implements WorkerHandle {
     process.destroyForcibly();
   }
 
+  /** Waits until the worker's last output has been printed. */
   private IOException createFailure() {
+    int status = process.onExit().join().exitValue();
+    Uninterruptibles.joinUninterruptibly(errorCopier);
     return new IOException(
-        "worker %d of %s failed; its error is above"
+        "worker %d of %s exited with status %d; %s"
             .formatted(
-                task.slice().index(), Objects.requireNonNullElse(task.feedName(), "the tablets")));
+                task.slice().index(), Objects.requireNonNullElse(task.feedName(), "the tablets"), status,
+                status == KILLED_STATUS ? "it was killed, as the kernel does when memory runs out" : "its error is above"));
   }
 }
