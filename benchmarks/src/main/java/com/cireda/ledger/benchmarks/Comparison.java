@@ -66,9 +66,10 @@ public final class Comparison implements Callable<Integer> {
       names = "--clients",
       split = ",",
       paramLabel = "CLIENT",
-      defaultValue = "java,plain",
-      description = "Clients to run, each against a peer with bodies of the same size.")
-  private List<Scenario.Client> clients;
+      showDefaultValue = Visibility.NEVER, description = "Clients of the full sync, each against a peer with bodies of the same size (default: java,plain).") private List<Scenario.Client> clients = List.of();
+
+  @Option(names = "--sync", paramLabel = "KIND", description = "full, or visit for visit syncs on the visit population.")
+  private Workload.Sync sync = Workload.Sync.FULL;
 
   @Option(
       names = "--build",
@@ -149,7 +150,13 @@ public final class Comparison implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--runs must not be negative, and --scenarios must be among storm, backfill and capacity");
     }
-    var workload = new Workload(scenarios, clients, scale, capacitySeconds, scenarioOverrides);
+    if (sync == Workload.Sync.VISIT && !clients.isEmpty()) {
+      throw new IllegalArgumentException("--clients needs --sync=full; a visit sync is incremental");
+    }
+    if (clients.isEmpty()) {
+      clients = sync == Workload.Sync.VISIT ? List.of(Scenario.Client.INCREMENTAL) : List.of(Scenario.Client.JAVA, Scenario.Client.PLAIN);
+    }
+    var workload = new Workload(sync, scenarios, clients, scale, capacitySeconds, scenarioOverrides);
     CpuLayout cpus = CpuLayout.computeDefault(workload.loadScenario("storm").cluster());
     report.putPOJO("workload", workload).putPOJO("hardware", Hardware.describeHardware(cpus));
     writeReport(); // An unwritable path fails before the first run.
@@ -226,11 +233,11 @@ public final class Comparison implements Callable<Integer> {
     }
   }
 
-  private static String formatName(String sideName, Scenario.Client client) {
+  private String formatName(String sideName, Scenario.Client client) {
     return sideName
         + switch (client) {
           case JAVA -> "";
-          case INCREMENTAL -> "Incremental";
+          case INCREMENTAL -> sync == Workload.Sync.VISIT ? "" : "Incremental";
           case JAVA_JSON -> "Json";
           case PLAIN -> "Plain";
         };

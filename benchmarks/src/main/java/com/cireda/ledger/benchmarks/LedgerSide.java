@@ -158,7 +158,7 @@ final class LedgerSide implements Side {
         List.of(
             COMMAND,
             "simulate",
-            "--scenario=" + scenario,
+            "--scenario=" + workload.getScenarioFile(scenario),
             "--steps=" + steps,
             "--seed=" + seed,
             "--dir=" + directory,

@@ -32,7 +32,7 @@ record PostgresSide(Workload workload, CpuLayout cpus, int basePort, List<String
             "-XX:+UseZGC",
             PeerBenchmark.class.getName(),
             "--population-seed=" + Workload.POPULATION_SEED,
-            "--seed=" + seed,
+            "--seed=" + seed, "--storm=" + workload.getScenarioFile("storm"),
             "--scenarios=" + String.join(",", workload.scenarios()),
             "--clients=" + runs.keySet().stream().map(Enum::name).collect(Collectors.joining(",")),
             "--base-port=" + basePort,

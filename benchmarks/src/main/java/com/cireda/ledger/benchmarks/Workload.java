@@ -13,7 +13,7 @@ import java.util.Map;
  * @param scale the factor on the sizes of the data
  * @param capacitySeconds how long the ledger must hold its highest rate
  */
-record Workload(
+record Workload(Sync sync,
     List<String> scenarios,
     List<Scenario.Client> clients,
     double scale,
@@ -22,14 +22,27 @@ record Workload(
   /** All runs share one population, so that the ledger loads it once. */
   static final int POPULATION_SEED = 1;
 
-  Scenario loadScenario(String scenarioName) throws IOException {
-    return Scenarios.loadScenario(scenarioName, computeOverrides(scenarioName));
+  /** The kind of sync, which also selects the population. */
+  enum Sync { VISIT, FULL }
+
+  /** Returns the simulator's scenario for storm, backfill or capacity. */
+  String getScenarioFile(String scenarioName) {
+    if (sync == Sync.FULL) {
+      return scenarioName;
+    }
+    return scenarioName.equals("capacity") ? "visit-capacity" : "visit-storm";
+  }
+
+  Scenario loadScenario(String scenarioName) throws IOException { return Scenarios.loadScenario(getScenarioFile(scenarioName), computeOverrides(scenarioName));
   }
 
   Map<String, String> computeOverrides(String scenarioName) {
     Map<String, String> fields = new LinkedHashMap<>(Map.of("scale", Double.toString(scale)));
     if (scenarioName.equals("capacity")) {
       fields.put("syncs.seconds", Integer.toString(capacitySeconds));
+    }
+    if (sync == Sync.VISIT && scenarioName.equals("backfill")) {
+      fields.putAll(Map.of("syncs.perSecond", "0", "syncs.warmupSeconds", "0", "syncs.hasColdMembers", "false", "feeds.backfill.warmupSeconds", "0"));
     }
     overrides.forEach((field, value) -> {
       if (!field.contains(":") || field.startsWith(scenarioName + ":")) {

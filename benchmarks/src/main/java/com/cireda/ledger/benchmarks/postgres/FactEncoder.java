@@ -77,7 +77,7 @@ final class FactEncoder {
     return population.findMemberIndex(fact.sourceId(), fact.patientId()).orElseThrow();
   }
 
-  private int getCode(Object value) {
+  int getCode(Object value) {
     return dictionary.computeIfAbsent(value, _ -> nextCode.getAndIncrement());
   }
 }

@@ -33,12 +33,15 @@ public final class PeerBenchmark implements Callable<Integer> {
   /** A twentieth of a compressed compact reply with every version. */
   private static final int COMPACT_PACKAGE_BYTES = 500;
 
-  private static final double PROBE_SECONDS = 5;
+  private static final double PROBE_SECONDS = 5; private static final double HOLD_SECONDS = 20;
 
   @Option(names = "--scenarios", split = ",", required = true)
   private List<String> scenarios;
 
-  @Option(names = "--clients", split = ",", required = true)
+  @Option(names = "--storm", required = true)
+ private String stormName;
+
+ @Option(names = "--clients", split = ",", required = true)
   private List<Scenario.Client> clients;
 
   @Option(names = "--report", required = true)
@@ -86,13 +89,13 @@ public final class PeerBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Scenario scenario = Scenarios.loadScenario("storm", scenarioOverrides);
+    Scenario scenario = Scenarios.loadScenario(stormName, scenarioOverrides);
     var population = new Population(scenario.population().toSpec(populationSeed, Instant.now()));
     var encoder = new FactEncoder(population);
     var cluster = new PostgresCluster(basePort, firstCpu, cpusPerNode);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> destroyCluster(cluster)));
     cluster.startNodes(serverSettings);
-    var database = new PeerDatabase(cluster, schemaName, scenario);
+    var database = new PeerDatabase(cluster, scenario.syncs().visit().isEnabled() ? PeerDatabase.VISIT_SCHEMA : schemaName, scenario);
     database.loadPopulation(population, encoder);
     // The indexes were just built, so this is the peer's smallest size.
     ObjectNode common =
@@ -103,7 +106,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     ObjectNode report = Json.MAPPER.createObjectNode();
     for (Scenario.Client client : clients) {
       int packageBytes =
-          client == Scenario.Client.JAVA ? COMPACT_PACKAGE_BYTES : JSON_PACKAGE_BYTES;
+          client == Scenario.Client.JAVA || client == Scenario.Client.INCREMENTAL ? COMPACT_PACKAGE_BYTES : JSON_PACKAGE_BYTES;
       ObjectNode run = report.putObject(client.name()).put("packageBytes", packageBytes);
       database.storeBodies(packageBytes);
       load.warmUp(WARMUP_ROW_DIVISOR);
@@ -150,7 +153,7 @@ public final class PeerBenchmark implements Callable<Integer> {
         .putPOJO("backfillRowsPerSecondByWriterCount", rates);
   }
 
-  /** Probes each connection count, then runs the best two for the length of a storm. */
+  /** Probes each connection count, then runs the best two for longer. */
   private void measureCapacity(PeerDatabase database, PeerLoad load, ObjectNode run)
       throws IOException, InterruptedException, SQLException {
     Map<Integer, Double> probes =
@@ -162,8 +165,7 @@ public final class PeerBenchmark implements Callable<Integer> {
             .map(Map.Entry::getKey)
             .toList();
     Map<Integer, Double> rates =
-        measureSyncRates(database, load, bestCounts, database.scenario().syncs().seconds());
-    run.put("syncsPerSecond", Collections.max(rates.values()))
+        measureSyncRates(database, load, bestCounts, HOLD_SECONDS); run.put("syncsPerSecond", Collections.max(rates.values()))
         .putPOJO("probedSyncsPerSecondByConnectionCount", probes)
         .putPOJO("syncsPerSecondByConnectionCount", rates);
   }

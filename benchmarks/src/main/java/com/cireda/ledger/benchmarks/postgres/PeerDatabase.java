@@ -16,7 +16,9 @@ import java.util.stream.IntStream;
 
 /** The untimed work on the peer: loading, maintenance and counting. */
 record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenario) {
-  private static final int LOAD_CONNECTION_COUNT = 8;
+  static final String VISIT_SCHEMA = "visit";
+
+ private static final int LOAD_CONNECTION_COUNT = 8;
   private static final int LOAD_BATCH_MEMBER_COUNT = 200;
 
   void loadPopulation(Population population, FactEncoder encoder)
@@ -25,11 +27,14 @@ record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenari
     loadFacts(population, encoder);
     executeScript(schemaName + "/schema.sql", 0);
     executeScript(schemaName + "/sync.sql", 0);
+    if (scenario.syncs().visit().isEnabled()) {
+      loadSnapshots(new SnapshotEncoder(population, encoder));
+    }
   }
 
   /** Replaces the package bodies, and leaves all tables vacuumed, checkpointed and cached. */
   void storeBodies(int packageBytes) throws IOException, InterruptedException, SQLException {
-    executeScript(schemaName + "/bodies.sql", packageBytes);
+    executeScript((schemaName.equals(VISIT_SCHEMA) ? "packed" : schemaName) + "/bodies.sql", packageBytes);
     executeSql(0, "vacuum (freeze, analyze)");
     for (int nodeIndex = 0; nodeIndex < PostgresCluster.NODE_COUNT; nodeIndex++) {
       waitForStandbys();
@@ -39,7 +44,8 @@ record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenari
         0,
         """
         select pg_prewarm(oid) from pg_class
-        where relnamespace = 'public'::regnamespace and relkind in ('r', 'i') and relname <> 'fact'
+        where relnamespace in ('public'::regnamespace, 'pg_toast'::regnamespace)
+          and relkind in ('r', 'i', 't') and relname <> 'fact'
         """);
   }
 
@@ -86,6 +92,15 @@ record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenari
                     .toList();
             pool.runWithConnection(encoder.encodeBatch(facts)::insertRows);
           });
+    }
+  }
+
+  private void loadSnapshots(SnapshotEncoder encoder) throws IOException, InterruptedException, SQLException {
+    try (var pool = new ConnectionPool(cluster, LOAD_CONNECTION_COUNT)) {
+      TaskGroup.runForEach(
+          IntStream.range(0, scenario.population().visitedMemberCount()).boxed().toList(),
+          LOAD_CONNECTION_COUNT,
+          member -> pool.runWithConnection(connection -> encoder.insertSnapshot(member, connection)));
     }
   }
 

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.stream.LongStream;
 
-/** The timed work on the peer, with the sizes and skew of the {@code storm} scenario. */
+/** The timed work on the peer, with the sizes and skew of a storm scenario. */
 final class PeerLoad {
   record StormResult(int writerCount, Waits waits, double backfillSeconds) {}
 
@@ -48,7 +48,7 @@ final class PeerLoad {
     this.encoder = encoder;
     this.seed = seed;
     feed = Objects.requireNonNull(scenario.feeds().get("backfill"));
-    syncClient = new SyncClient(scenario, population.getSpec(), seed);
+    syncClient = scenario.syncs().visit().isEnabled() ? new VisitSyncClient(scenario, population.getSpec(), seed) : new FullSyncClient(scenario, population.getSpec(), seed);
   }
 
   /** Touches the pages that the measurements write, so that they need no full-page images. */

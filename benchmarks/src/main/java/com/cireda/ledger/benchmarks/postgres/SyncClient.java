@@ -1,122 +1,46 @@
 package com.cireda.ledger.benchmarks.postgres;
 
-import com.cireda.ledger.simulator.population.PopulationSpec;
-import com.cireda.ledger.simulator.population.Seeds;
-import com.cireda.ledger.simulator.scenario.Scenario;
-import com.cireda.ledger.simulator.tablets.Roster;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import java.util.Collections;
+import java.sql.Array;
 
-/** Issues full syncs from the simulator's roster of devices, and checks each reply. Thread-safe. */
-final class SyncClient {
-  private static final int CURRENT_VERSION = 1;
-  private static final double SUPERSEDED_SHARE = 0.1;
-  private static final short APPLIED = 0;
-  private static final short SUPERSEDED = 1;
-  private static final int KIND_COUNT = 3;
+/** Issues syncs from the simulator's roster of devices, and checks each reply. Thread-safe. */
+interface SyncClient {
+  int CURRENT_VERSION = 1;
+  double SUPERSEDED_SHARE = 0.1;
+  short APPLIED = 0;
+  short SUPERSEDED = 1;
+  int KIND_COUNT = 3;
 
-  private final Scenario scenario;
-  private final Roster roster;
-  private final List<Device> devices;
-  private final AtomicInteger syncCount = new AtomicInteger();
+  void syncNextDevice(Connection connection) throws SQLException;
 
-  SyncClient(Scenario scenario, PopulationSpec population, long seed) {
-    this.scenario = scenario;
-    roster = new Roster(population, scenario.devices());
-    devices =
-        IntStream.range(0, scenario.devices().count())
-            .mapToObj(index -> new Device(index, Seeds.createRandom(seed, "peer", index)))
-            .toList();
+  /** Counts the actions of all syncs so far. */
+  long countActions();
+
+  /** Draws the versions that {@code count} decisions cite. */
+  static int[] drawVersions(int count, RandomGenerator random) {
+    return random.doubles(count).mapToInt(draw -> CURRENT_VERSION - (draw < SUPERSEDED_SHARE ? 1 : 0)).toArray();
   }
 
-  void syncNextDevice(Connection connection) throws SQLException {
-    devices.get(syncCount.getAndIncrement() % devices.size()).runSync(connection);
+  /** Returns the statement that calls the function {@code sync} with {@code arguments}. */
+  static PreparedStatement prepareCall(Connection connection, List<Object> arguments) throws SQLException {
+    PreparedStatement statement =
+        connection.prepareStatement("select * from sync(" + String.join(", ", Collections.nCopies(arguments.size(), "?")) + ")");
+    for (int index = 0; index < arguments.size(); index++) {
+      statement.setObject(index + 1, arguments.get(index));
+    }
+    return statement;
   }
 
-  long countActions() {
-    return (long) syncCount.get() * scenario.syncs().actionCount();
-  }
-
-  private final class Device {
-    private final int index;
-    private final int[] members;
-    private final RandomGenerator random;
-    private long lastSequence;
-
-    Device(int index, RandomGenerator random) {
-      this.index = index;
-      this.random = random;
-      members = roster.listMembers(index).stream().mapToInt(Integer::intValue).toArray();
-    }
-
-    synchronized void runSync(Connection connection) throws SQLException {
-      int count = scenario.syncs().actionCount();
-      int[] versions =
-          random
-              .doubles(count)
-              .mapToInt(draw -> CURRENT_VERSION - (draw < SUPERSEDED_SHARE ? 1 : 0))
-              .toArray();
-      int[] packageMembers =
-          Arrays.stream(members).limit(scenario.devices().packageCount()).toArray();
-      List<Object> parameters =
-          List.of(
-              index,
-              LongStream.rangeClosed(lastSequence + 1, lastSequence + count).toArray(),
-              IntStream.generate(this::selectMember).limit(count).toArray(),
-              random.ints(count, 0, scenario.population().profilesPerMember()).toArray(),
-              versions,
-              IntStream.generate(() -> CURRENT_VERSION).limit(count).toArray(),
-              random.ints(count, 1, KIND_COUNT + 1).toArray(),
-              packageMembers);
-      try (PreparedStatement statement =
-          connection.prepareStatement("select * from sync(?, ?, ?, ?, ?, ?, ?, ?)")) {
-        for (int position = 0; position < parameters.size(); position++) {
-          statement.setObject(position + 1, parameters.get(position));
-        }
-        try (ResultSet reply = statement.executeQuery()) {
-          reply.next();
-          checkVerdicts((Short[]) reply.getArray("verdicts").getArray(), versions);
-          checkPayloads((String[]) reply.getArray("payloads").getArray(), packageMembers);
-        }
-      }
-      lastSequence += count;
-    }
-
-    private int selectMember() {
-      while (true) {
-        int member = members[random.nextInt(members.length)];
-        if (!roster.isShared(member)
-            || random.nextDouble() < scenario.syncs().sharedMemberWeight()) {
-          return member;
-        }
-      }
-    }
-
-    private void checkVerdicts(Short[] verdicts, int[] versions) {
-      Short[] expected =
-          Arrays.stream(versions)
-              .mapToObj(version -> version == CURRENT_VERSION ? APPLIED : SUPERSEDED)
-              .toArray(Short[]::new);
-      if (!Arrays.equals(verdicts, expected)) {
-        throw new IllegalStateException("device " + index + " received a wrong verdict");
-      }
-    }
-
-    private void checkPayloads(String[] payloads, int[] packageMembers) {
-      if (payloads.length != packageMembers.length
-          || !IntStream.range(0, payloads.length)
-              .allMatch(
-                  position -> payloads[position].startsWith(packageMembers[position] + ":"))) {
-        throw new IllegalStateException("device " + index + " received a wrong package");
-      }
+  static void checkVerdicts(int deviceIndex, Array verdicts, int[] versions) throws SQLException {
+    Short[] expected = Arrays.stream(versions).mapToObj(version -> version == CURRENT_VERSION ? APPLIED : SUPERSEDED).toArray(Short[]::new);
+    if (!Arrays.equals((Short[]) verdicts.getArray(), expected)) {
+      throw new IllegalStateException("device " + deviceIndex + " received a wrong verdict");
     }
   }
 }

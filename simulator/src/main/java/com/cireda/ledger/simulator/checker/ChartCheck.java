@@ -80,7 +80,7 @@ final class ChartCheck {
 
   private void addItem(Row row, List<Row> revisions, long startTime) {
     Fact fact = row.fact();
-    long end = computeEnd(fact);
+    long end = fact.computeChartEnd();
     if (!fact.isActive() || (fact.isTest() && end <= startTime)) {
       return;
     }
@@ -220,24 +220,6 @@ final class ChartCheck {
       }
     }
     return missingCount == 0;
-  }
-
-  /** Returns the time from which a chart need not show {@code fact}. */
-  private static long computeEnd(Fact fact) {
-    long yearEnd = fact.validFrom() + 365 * Micros.DAY;
-    if (fact.negated() && !fact.isTest()) {
-      return fact.isFinding() && fact.isMedication() ? Micros.NEVER : Micros.MIN;
-    }
-    return switch (fact.type()) {
-      case "lab", "vital" -> yearEnd;
-      case "claim" -> fact.system().endsWith("icd-10-cm") ? yearEnd : Micros.MIN;
-      case "medicationDispense" ->
-          fact.daysSupply() == null
-              ? Micros.MIN
-              : fact.validFrom() + (fact.daysSupply() + 30) * Micros.DAY;
-      case "medicationOrder", "medicationStatement", "allergy", "condition" -> fact.validTo();
-      default -> Micros.MIN;
-    };
   }
 
   private static boolean hasEnded(Item item, long time) {

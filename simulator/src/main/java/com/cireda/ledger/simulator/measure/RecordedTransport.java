@@ -34,7 +34,7 @@ public final class RecordedTransport implements AutoCloseable {
   private static final Pattern TOKEN = Pattern.compile("(\"token\":\")[^\"]*");
 
   private final HistoryWriter history;
-  private final Transport transport;
+  private final OutageLog outageLog = new OutageLog(); private final Transport transport;
   private final Map<URI, String> nodeIds = new HashMap<>();
 
   /** A request tag that sees each attempt first, on an event loop. */
@@ -54,7 +54,7 @@ public final class RecordedTransport implements AutoCloseable {
         new Transport(
             options
                 .withTimeouts(options.timeouts().attempt(), REQUEST_TIMEOUT)
-                .withListener(attempt -> {
+                .withListener(attempt -> { outageLog.recordAttempt(attempt);
                   if (!(attempt.request().tag() instanceof Interceptor interceptor
                       && interceptor.interceptAttempt(attempt))) {
                     recordAttempt(attempt);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.scenario;
 
+import java.util.random.RandomGenerator;
 import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.RowMix;
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -155,8 +156,17 @@ public record Scenario(
 
     @JsonIgnore
     public boolean isEnabled() {
-      return !sizes.isEmpty();
+      return !sizes.isEmpty(); }
+
+  public int drawMemberCount(RandomGenerator random) {
+    double draw = random.nextDouble();
+    for (SyncSize size : sizes) {
+      if ((draw -= size.share()) < 0) {
+        return size.memberCount();
+      }
     }
+    return sizes.getLast().memberCount();
+  }
   }
 
   /** The share of the visit syncs that cover {@code memberCount} members. */

@@ -94,7 +94,7 @@ today tomorrow next week visit since last with no and will follow up left messag
     Scenario.Visit visit = settings.visit();
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     List<Action> actions = new ArrayList<>();
-    List<PackageSummary> visited = selectSample(packages, drawMemberCount(), random);
+    List<PackageSummary> visited = selectSample(packages, visit.drawMemberCount(random), random);
     boolean hasLongChart =
         visited.stream()
             .flatMapToInt(held -> population.findMemberIndex(held.memberId()).stream())
@@ -113,16 +113,6 @@ today tomorrow next week visit since last with no and will follow up left messag
       generateRetraction(packages, actions, now).ifPresent(actions::add);
     }
     return actions;
-  }
-
-  private int drawMemberCount() {
-    double draw = random.nextDouble();
-    for (Scenario.SyncSize size : settings.visit().sizes()) {
-      if ((draw -= size.share()) < 0) {
-        return size.memberCount();
-      }
-    }
-    return settings.visit().sizes().getLast().memberCount();
   }
 
   /** Retracts the last vital sign of the previous sync, or else the first one of this sync. */

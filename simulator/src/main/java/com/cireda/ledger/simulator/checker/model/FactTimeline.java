@@ -145,7 +145,7 @@ public final class FactTimeline {
     rows.add(row);
   }
 
-  private static Fact convertGenerated(com.cireda.ledger.simulator.population.Fact fact) {
+  public static Fact convertGenerated(com.cireda.ledger.simulator.population.Fact fact) {
     var concept = fact.concept();
     long validFrom = Micros.of(fact.validFrom());
     long validTo = fact.validTo() == null ? Micros.NEVER : Micros.of(fact.validTo());

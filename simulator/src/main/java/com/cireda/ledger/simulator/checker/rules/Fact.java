@@ -139,6 +139,29 @@ public record Fact(
         || ValueSet.isUnclassified(this);
   }
 
+  /** Whether it is in a value set. The other relevant facts matter only beside an allergy or an unknown code. */
+  public boolean isReadByRule() {
+    return !ValueSet.findAll(this).isEmpty();
+  }
+
+  /** Returns the time from which a chart need not show this fact. */
+  public long computeChartEnd() {
+    long yearEnd = validFrom + 365 * Micros.DAY;
+    if (negated && !isTest()) {
+      return isFinding() && isMedication() ? Micros.NEVER : Micros.MIN;
+    }
+    return switch (type) {
+      case "lab", "vital" -> yearEnd;
+      case "claim" -> system.endsWith("icd-10-cm") ? yearEnd : Micros.MIN;
+      case "medicationDispense" ->
+          daysSupply == null
+              ? Micros.MIN
+              : validFrom + (daysSupply + 30) * Micros.DAY;
+      case "medicationOrder", "medicationStatement", "allergy", "condition" -> validTo;
+      default -> Micros.MIN;
+    };
+  }
+
   public Identifier getIdentifier() {
     return new Identifier(sourceId, patientId);
   }
