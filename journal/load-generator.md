@@ -118,3 +118,41 @@ Variants took turns against the stub server of [the gateway](gateway.md); a gain
 I had assumed that pooling must gain, and only the next profile showed zstd's share doubled. Four threads compressing three bodies
 of 3 to 8 KB took 146 and 153 µs with new contexts, 156 and 175 with one per thread, and 200 and 234 with a shared pool. A likely cause is
 that a pooled context's tables are in another core's cache. At 52 KB the three are within 7 µs.
+
+## Visit syncs
+
+With charts, eight cores saturated at about 450 syncs/s and ran out of heap after 60,000 syncs. The goal is 4 ms of CPU time a sync, in bounded memory.
+
+- **The leak.** A device kept every package and chart that it had ever received. Each request now takes a copy with only the held ones, which a late hedge can still use.
+- **The history.** Every incremental reply was expanded with its renewed packages, serialized, parsed again and compressed, whatever the checked share. Now a device whose
+  replies were all recorded records them as received. A sampled reply of any other device is expanded, and the rest are summaries.
+- **Repeated work.** Each request hashed all 20 held charts twice, and each reply was decompressed twice.
+
+Against a throwaway TLS server that replayed recorded replies of the visit population (37 KB compressed), 600 devices, 5% checked in full, a 2 GiB heap, three phases of 20 s.
+The machine was a 2.8 GHz Xeon without SHA instructions, with a load average of 13 to 75; the worker had 3 CPUs. These are single runs, and include compilation.
+
+| | Offered/s | CPU per sync in the last complete phase, ms | Lateness p99, ms | History per sync |
+|---|---|---|---|---|
+| 0.5.0's devices | 200 | 12.2; out of memory in the third phase | 82 | About 75 KB |
+| Without the leak, with summaries | 300, not reached | 11.2, with a profiler, at the highest load average | 3,237 | 6.3 KB |
+| Also one hash and one decompression | 200 | 6.2 in the second phase; 5.2 in the third phase of another run | 3 | 6.3 KB |
+
+The middle run was too disturbed to separate the two gains. In its profile, the repeated hashing was 14% of the samples. In the last row the event loops take 2.4 ms,
+against 1.0 on the EPYC machines above.
+
+### Checking findings
+
+Each finding is one step of the member's version automaton, for the rules whose last evaluation read its value sets. A state also has the device whose confirmations
+it continues. The findings of one request may share a version number, so a change raises the lowest possible number only once per request.
+
+| For the 95% that are summaries | Cost | Decision |
+|---|---|---|
+| Versions only, as before | | Misses every outdated chart |
+| A hash of each section's items | The model cannot compute it without ingredients | Rejected |
+| **The newest system time of an item, and which sections are shortened** | 2% of the worker's samples | Kept. It misses a chart that is outdated only by a removal, or that lacks an item older than its newest. |
+| Sampling devices instead of syncs, so that the others hold no content | A search changes the share between phases | Rejected |
+
+### Shards
+
+Probes ran on a fixed schedule, and a shard stopped when its wait for recomputation passed the next start. The shards now meet before each phase, and exchange whether they sustained it.
+The exits during an outage did not recur when two shards lost all nodes for 70 s. The leak is their likely cause, so a worker now exits on its first `OutOfMemoryError`, and its parent names the status.

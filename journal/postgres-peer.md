@@ -68,3 +68,27 @@ compact one first, as on the ledger. Full size, idle machine, the peer of commit
 
 The backfill alone ran at 243,000 rows/s. The earlier counts, 12 and 24, would have missed the best one. `commit_delay` gains nothing. The storm with one writer
 is no longer run, because it never saved the backfill in time.
+
+## The visit sync
+
+The peer also has to store the findings, and to read each changed member's rule inputs and chart items. Its strongest form is the ledger's own design: both are
+encoded in advance, in one row per member, and a sync returns them with the findings and facts that came later. It is one round trip and one commit. A renewal
+reads the member's revision and one partial index, and writes nothing.
+
+One CPU per node of a 2.8 GHz Xeon that other work shared, 240 devices, 5,400 visited members, no rows in `fact`, 6 connections. Runs of several seconds varied
+twofold, so the variants took turns of 150 syncs on one cluster. The cells are the primary's CPU time per sync, in ms, for three series of 3,000 syncs.
+
+| Rule inputs and chart items | Later findings | Series | Mean |
+|---|---|---|---|
+| **One row per member** | **Appended to the member's row** | 1.74, 1.60, 1.84 | **1.73** |
+| One row per member | Read from the visits' rows | 1.90, 1.67, 1.86 | 1.81 |
+| A row per item, by a covering index | Read from the visits' rows | 2.11, 1.93, 2.13 | 2.06 |
+| Not read: the bound for reading them from a standby | Read from the visits' rows | 1.60, 1.59, 1.67 | 1.62 |
+
+The standbys could thus save at most a tenth, for a second round trip, so they are not used. Slicing the decisions' arrays instead of filtering them gained nothing (1.72 against 1.71).
+
+Besides the points above, these favor the peer:
+
+- The client selects the rule inputs and chart items during the load, and nothing renews them. In a run, a member's later findings stay below the 8 KiB at which the ledger would.
+- They have integer codes and no texts: 0.8 and 2.0 KB on average. The rule inputs end at 400 days, which is too short for `metformin-renal`.
+- It returns them unmerged. No rule runs, so a finding writes no version, and a retraction is stored without a search for its finding.

@@ -66,9 +66,15 @@ public final class Comparison implements Callable<Integer> {
       names = "--clients",
       split = ",",
       paramLabel = "CLIENT",
-      showDefaultValue = Visibility.NEVER, description = "Clients of the full sync, each against a peer with bodies of the same size (default: java,plain).") private List<Scenario.Client> clients = List.of();
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "Clients of the full sync, each against a peer with bodies of the same size (default: java,plain).")
+  private List<Scenario.Client> clients = List.of();
 
-  @Option(names = "--sync", paramLabel = "KIND", description = "full, or visit for visit syncs on the visit population.")
+  @Option(
+      names = "--sync",
+      paramLabel = "KIND",
+      description = "full, or visit for visit syncs on the visit population.")
   private Workload.Sync sync = Workload.Sync.FULL;
 
   @Option(
@@ -151,12 +157,17 @@ public final class Comparison implements Callable<Integer> {
           "--runs must not be negative, and --scenarios must be among storm, backfill and capacity");
     }
     if (sync == Workload.Sync.VISIT && !clients.isEmpty()) {
-      throw new IllegalArgumentException("--clients needs --sync=full; a visit sync is incremental");
+      throw new IllegalArgumentException(
+          "--clients needs --sync=full; a visit sync is incremental");
     }
     if (clients.isEmpty()) {
-      clients = sync == Workload.Sync.VISIT ? List.of(Scenario.Client.INCREMENTAL) : List.of(Scenario.Client.JAVA, Scenario.Client.PLAIN);
+      clients =
+          sync == Workload.Sync.VISIT
+              ? List.of(Scenario.Client.INCREMENTAL)
+              : List.of(Scenario.Client.JAVA, Scenario.Client.PLAIN);
     }
-    var workload = new Workload(sync, scenarios, clients, scale, capacitySeconds, scenarioOverrides);
+    var workload =
+        new Workload(sync, scenarios, clients, scale, capacitySeconds, scenarioOverrides);
     CpuLayout cpus = CpuLayout.computeDefault(workload.loadScenario("storm").cluster());
     report.putPOJO("workload", workload).putPOJO("hardware", Hardware.describeHardware(cpus));
     writeReport(); // An unwritable path fails before the first run.

@@ -13,7 +13,8 @@ import java.util.Map;
  * @param scale the factor on the sizes of the data
  * @param capacitySeconds how long the ledger must hold its highest rate
  */
-record Workload(Sync sync,
+record Workload(
+    Sync sync,
     List<String> scenarios,
     List<Scenario.Client> clients,
     double scale,
@@ -23,7 +24,10 @@ record Workload(Sync sync,
   static final int POPULATION_SEED = 1;
 
   /** The kind of sync, which also selects the population. */
-  enum Sync { VISIT, FULL }
+  enum Sync {
+    VISIT,
+    FULL
+  }
 
   /** Returns the simulator's scenario for storm, backfill or capacity. */
   String getScenarioFile(String scenarioName) {
@@ -33,7 +37,8 @@ record Workload(Sync sync,
     return scenarioName.equals("capacity") ? "visit-capacity" : "visit-storm";
   }
 
-  Scenario loadScenario(String scenarioName) throws IOException { return Scenarios.loadScenario(getScenarioFile(scenarioName), computeOverrides(scenarioName));
+  Scenario loadScenario(String scenarioName) throws IOException {
+    return Scenarios.loadScenario(getScenarioFile(scenarioName), computeOverrides(scenarioName));
   }
 
   Map<String, String> computeOverrides(String scenarioName) {
@@ -42,7 +47,16 @@ record Workload(Sync sync,
       fields.put("syncs.seconds", Integer.toString(capacitySeconds));
     }
     if (sync == Sync.VISIT && scenarioName.equals("backfill")) {
-      fields.putAll(Map.of("syncs.perSecond", "0", "syncs.warmupSeconds", "0", "syncs.hasColdMembers", "false", "feeds.backfill.warmupSeconds", "0"));
+      fields.putAll(
+          Map.of(
+              "syncs.perSecond",
+              "0",
+              "syncs.warmupSeconds",
+              "0",
+              "syncs.hasColdMembers",
+              "false",
+              "feeds.backfill.warmupSeconds",
+              "0"));
     }
     overrides.forEach((field, value) -> {
       if (!field.contains(":") || field.startsWith(scenarioName + ":")) {

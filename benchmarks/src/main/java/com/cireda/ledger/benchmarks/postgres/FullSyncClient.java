@@ -31,11 +31,13 @@ final class FullSyncClient implements SyncClient {
             .toList();
   }
 
-  @Override public void syncNextDevice(Connection connection) throws SQLException {
+  @Override
+  public void syncNextDevice(Connection connection) throws SQLException {
     devices.get(syncCount.getAndIncrement() % devices.size()).runSync(connection);
   }
 
-  @Override public long countActions() {
+  @Override
+  public long countActions() {
     return (long) syncCount.get() * scenario.syncs().actionCount();
   }
 

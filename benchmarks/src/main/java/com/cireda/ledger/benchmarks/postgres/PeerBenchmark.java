@@ -33,15 +33,16 @@ public final class PeerBenchmark implements Callable<Integer> {
   /** A twentieth of a compressed compact reply with every version. */
   private static final int COMPACT_PACKAGE_BYTES = 500;
 
-  private static final double PROBE_SECONDS = 5; private static final double HOLD_SECONDS = 20;
+  private static final double PROBE_SECONDS = 5;
+  private static final double HOLD_SECONDS = 20;
 
   @Option(names = "--scenarios", split = ",", required = true)
   private List<String> scenarios;
 
   @Option(names = "--storm", required = true)
- private String stormName;
+  private String stormName;
 
- @Option(names = "--clients", split = ",", required = true)
+  @Option(names = "--clients", split = ",", required = true)
   private List<Scenario.Client> clients;
 
   @Option(names = "--report", required = true)
@@ -95,7 +96,11 @@ public final class PeerBenchmark implements Callable<Integer> {
     var cluster = new PostgresCluster(basePort, firstCpu, cpusPerNode);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> destroyCluster(cluster)));
     cluster.startNodes(serverSettings);
-    var database = new PeerDatabase(cluster, scenario.syncs().visit().isEnabled() ? PeerDatabase.VISIT_SCHEMA : schemaName, scenario);
+    var database =
+        new PeerDatabase(
+            cluster,
+            scenario.syncs().visit().isEnabled() ? PeerDatabase.VISIT_SCHEMA : schemaName,
+            scenario);
     database.loadPopulation(population, encoder);
     // The indexes were just built, so this is the peer's smallest size.
     ObjectNode common =
@@ -106,7 +111,9 @@ public final class PeerBenchmark implements Callable<Integer> {
     ObjectNode report = Json.MAPPER.createObjectNode();
     for (Scenario.Client client : clients) {
       int packageBytes =
-          client == Scenario.Client.JAVA || client == Scenario.Client.INCREMENTAL ? COMPACT_PACKAGE_BYTES : JSON_PACKAGE_BYTES;
+          client == Scenario.Client.JAVA || client == Scenario.Client.INCREMENTAL
+              ? COMPACT_PACKAGE_BYTES
+              : JSON_PACKAGE_BYTES;
       ObjectNode run = report.putObject(client.name()).put("packageBytes", packageBytes);
       database.storeBodies(packageBytes);
       load.warmUp(WARMUP_ROW_DIVISOR);
@@ -164,8 +171,8 @@ public final class PeerBenchmark implements Callable<Integer> {
             .limit(2)
             .map(Map.Entry::getKey)
             .toList();
-    Map<Integer, Double> rates =
-        measureSyncRates(database, load, bestCounts, HOLD_SECONDS); run.put("syncsPerSecond", Collections.max(rates.values()))
+    Map<Integer, Double> rates = measureSyncRates(database, load, bestCounts, HOLD_SECONDS);
+    run.put("syncsPerSecond", Collections.max(rates.values()))
         .putPOJO("probedSyncsPerSecondByConnectionCount", probes)
         .putPOJO("syncsPerSecondByConnectionCount", rates);
   }

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenario) {
   static final String VISIT_SCHEMA = "visit";
 
- private static final int LOAD_CONNECTION_COUNT = 8;
+  private static final int LOAD_CONNECTION_COUNT = 8;
   private static final int LOAD_BATCH_MEMBER_COUNT = 200;
 
   void loadPopulation(Population population, FactEncoder encoder)
@@ -34,7 +34,8 @@ record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenari
 
   /** Replaces the package bodies, and leaves all tables vacuumed, checkpointed and cached. */
   void storeBodies(int packageBytes) throws IOException, InterruptedException, SQLException {
-    executeScript((schemaName.equals(VISIT_SCHEMA) ? "packed" : schemaName) + "/bodies.sql", packageBytes);
+    executeScript(
+        (schemaName.equals(VISIT_SCHEMA) ? "packed" : schemaName) + "/bodies.sql", packageBytes);
     executeSql(0, "vacuum (freeze, analyze)");
     for (int nodeIndex = 0; nodeIndex < PostgresCluster.NODE_COUNT; nodeIndex++) {
       waitForStandbys();
@@ -95,12 +96,14 @@ record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenari
     }
   }
 
-  private void loadSnapshots(SnapshotEncoder encoder) throws IOException, InterruptedException, SQLException {
+  private void loadSnapshots(SnapshotEncoder encoder)
+      throws IOException, InterruptedException, SQLException {
     try (var pool = new ConnectionPool(cluster, LOAD_CONNECTION_COUNT)) {
       TaskGroup.runForEach(
           IntStream.range(0, scenario.population().visitedMemberCount()).boxed().toList(),
           LOAD_CONNECTION_COUNT,
-          member -> pool.runWithConnection(connection -> encoder.insertSnapshot(member, connection)));
+          member ->
+              pool.runWithConnection(connection -> encoder.insertSnapshot(member, connection)));
     }
   }
 

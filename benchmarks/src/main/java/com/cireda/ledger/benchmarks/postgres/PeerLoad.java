@@ -48,7 +48,10 @@ final class PeerLoad {
     this.encoder = encoder;
     this.seed = seed;
     feed = Objects.requireNonNull(scenario.feeds().get("backfill"));
-    syncClient = scenario.syncs().visit().isEnabled() ? new VisitSyncClient(scenario, population.getSpec(), seed) : new FullSyncClient(scenario, population.getSpec(), seed);
+    syncClient =
+        scenario.syncs().visit().isEnabled()
+            ? new VisitSyncClient(scenario, population.getSpec(), seed)
+            : new FullSyncClient(scenario, population.getSpec(), seed);
   }
 
   /** Touches the pages that the measurements write, so that they need no full-page images. */

@@ -1,25 +1,27 @@
 package com.cireda.ledger.benchmarks.postgres;
 
-import java.time.Instant;
-import com.cireda.ledger.simulator.population.Population;
-import java.sql.Connection;
-import java.nio.charset.StandardCharsets;
-import com.cireda.ledger.simulator.checker.wire.Micros;
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.nio.ByteBuffer;
-import java.sql.SQLException;
-import java.util.Map;
-import java.util.Comparator;
-import java.util.List;
-import java.sql.PreparedStatement;
-import java.util.Objects;
-import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.model.FactTimeline;
-import java.util.concurrent.atomic.AtomicInteger;
+import com.cireda.ledger.simulator.checker.rules.Fact;
+import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.population.Population;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
-/** Selects and encodes a member's rule inputs and chart items, for the table {@code snapshot}. Thread-safe. */
+/**
+ * Selects and encodes a member's rule inputs and chart items, for the table {@code snapshot}.
+ * Thread-safe.
+ */
 final class SnapshotEncoder {
   /** The rules read 455 days of some results; the shorter horizon favors the peer. */
   private static final long RULE_HORIZON = 400 * Micros.DAY;
@@ -46,7 +48,8 @@ final class SnapshotEncoder {
             .map(FactTimeline::convertGenerated)
             .sorted(Comparator.comparingLong(Fact::validFrom).reversed())
             .toList();
-    try (PreparedStatement statement = connection.prepareStatement("insert into snapshot values (?, ?, ?)")) {
+    try (PreparedStatement statement =
+        connection.prepareStatement("insert into snapshot values (?, ?, ?)")) {
       statement.setInt(1, memberIndex);
       statement.setBytes(2, encodeFacts(facts.stream().filter(this::isRuleInput).toList()));
       statement.setBytes(3, encodeFacts(selectChartItems(facts)));
@@ -64,7 +67,8 @@ final class SnapshotEncoder {
     List<Fact> items = new ArrayList<>();
     for (Fact fact : newestFirst) {
       if (fact.computeChartEnd() > now
-          && countsBySeries.merge(List.of(fact.type(), fact.code()), 1, Integer::sum) <= (fact.isTest() ? MEASUREMENTS_PER_TEST : 1)
+          && countsBySeries.merge(List.of(fact.type(), fact.code()), 1, Integer::sum)
+              <= (fact.isTest() ? MEASUREMENTS_PER_TEST : 1)
           && countsByType.merge(fact.type(), 1, Integer::sum) <= MAX_ITEM_COUNT_PER_TYPE) {
         items.add(fact);
       }
@@ -73,11 +77,14 @@ final class SnapshotEncoder {
   }
 
   private boolean isStanding(Fact fact) {
-    return List.of("condition", "allergy", "medicationOrder").contains(fact.type()) && fact.validTo() > now;
+    return List.of("condition", "allergy", "medicationOrder").contains(fact.type())
+        && fact.validTo() > now;
   }
 
   private byte[] encodeFacts(List<Fact> facts) {
-    var output = ByteBuffer.allocate(facts.stream().mapToInt(fact -> FIXED_FACT_BYTES + fact.recordId().length()).sum());
+    var output =
+        ByteBuffer.allocate(
+            facts.stream().mapToInt(fact -> FIXED_FACT_BYTES + fact.recordId().length()).sum());
     for (Fact fact : facts) {
       output
           .putShort((short) codes.getCode(fact.sourceId()))

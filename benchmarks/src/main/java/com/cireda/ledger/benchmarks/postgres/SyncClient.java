@@ -1,13 +1,13 @@
 package com.cireda.ledger.benchmarks.postgres;
 
-import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.random.RandomGenerator;
+import java.sql.Array;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
-import java.util.List;
+import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.Collections;
-import java.sql.Array;
+import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Issues syncs from the simulator's roster of devices, and checks each reply. Thread-safe. */
 interface SyncClient {
@@ -24,13 +24,20 @@ interface SyncClient {
 
   /** Draws the versions that {@code count} decisions cite. */
   static int[] drawVersions(int count, RandomGenerator random) {
-    return random.doubles(count).mapToInt(draw -> CURRENT_VERSION - (draw < SUPERSEDED_SHARE ? 1 : 0)).toArray();
+    return random
+        .doubles(count)
+        .mapToInt(draw -> CURRENT_VERSION - (draw < SUPERSEDED_SHARE ? 1 : 0))
+        .toArray();
   }
 
   /** Returns the statement that calls the function {@code sync} with {@code arguments}. */
-  static PreparedStatement prepareCall(Connection connection, List<Object> arguments) throws SQLException {
+  static PreparedStatement prepareCall(Connection connection, List<Object> arguments)
+      throws SQLException {
     PreparedStatement statement =
-        connection.prepareStatement("select * from sync(" + String.join(", ", Collections.nCopies(arguments.size(), "?")) + ")");
+        connection.prepareStatement(
+            "select * from sync("
+                + String.join(", ", Collections.nCopies(arguments.size(), "?"))
+                + ")");
     for (int index = 0; index < arguments.size(); index++) {
       statement.setObject(index + 1, arguments.get(index));
     }
@@ -38,7 +45,10 @@ interface SyncClient {
   }
 
   static void checkVerdicts(int deviceIndex, Array verdicts, int[] versions) throws SQLException {
-    Short[] expected = Arrays.stream(versions).mapToObj(version -> version == CURRENT_VERSION ? APPLIED : SUPERSEDED).toArray(Short[]::new);
+    Short[] expected =
+        Arrays.stream(versions)
+            .mapToObj(version -> version == CURRENT_VERSION ? APPLIED : SUPERSEDED)
+            .toArray(Short[]::new);
     if (!Arrays.equals((Short[]) verdicts.getArray(), expected)) {
       throw new IllegalStateException("device " + deviceIndex + " received a wrong verdict");
     }

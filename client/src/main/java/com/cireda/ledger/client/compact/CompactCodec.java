@@ -65,7 +65,7 @@ public final class CompactCodec {
   }
 
   /** Returns the message that {@link #encodeRequest(SyncRequest, List)} serializes. */
- public static Wire.SyncRequest.Builder createRequest(
+  public static Wire.SyncRequest.Builder createRequest(
       SyncRequest request, List<Long> heldDigests) {
     if (!canEncode(request)) {
       throw new IllegalArgumentException("actions must have consecutive sequences and known kinds");

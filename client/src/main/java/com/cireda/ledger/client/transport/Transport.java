@@ -81,7 +81,9 @@ public final class Transport implements AutoCloseable {
         reply.status(), reply.compressed() ? Compression.openDecoder(body) : body);
   }
 
-  /** As {@link #openStream}, for a caller whose listener takes the reply. The body stays compressed. */
+  /**
+   * As {@link #openStream}, for a caller whose listener takes the reply. The body stays compressed.
+   */
   public InputStream openWireStream(Request request) {
     var streamed = new ReplyBody();
     return selectBody(awaitResult(startCall(request, streamed)).requireSuccess(), streamed);

@@ -63,7 +63,10 @@ record ReadCheck(Catalog catalog, Findings findings) {
     findings.addCount("factReads", 1);
     long time = read.getTime();
     Map<Fact, Long> shown = new HashMap<>();
-    for (Observation row : read.pages().stream().flatMap(page -> page.parseReply(FactsReply.class).facts.stream()).toList()) {
+    for (Observation row :
+        read.pages().stream()
+            .flatMap(page -> page.parseReply(FactsReply.class).facts.stream())
+            .toList()) {
       if (!Fact.REASSIGNED.equals(row.status())
           && shown.put(catalog.sources().parseFact(row), row.systemTime()) != null) {
         findings.reportViolation(

@@ -1,6 +1,11 @@
 package com.cireda.ledger.simulator.measure;
 
 import com.cireda.ledger.client.transport.Attempt;
+import com.cireda.ledger.client.transport.Reply;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Logs why attempts fail while none succeeds, since a request retries for minutes. Thread-safe. */
 final class OutageLog {

@@ -1,7 +1,5 @@
 package com.cireda.ledger.simulator.measure;
 
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
 import static com.cireda.ledger.simulator.history.Attempt.NOT_SENT;
 import static com.cireda.ledger.simulator.history.Attempt.NO_REPLY;
 
@@ -18,11 +16,13 @@ import com.cireda.ledger.simulator.history.Exchange;
 import com.cireda.ledger.simulator.history.HistoryWriter;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A transport that writes every attempt to a history. */
@@ -34,7 +34,8 @@ public final class RecordedTransport implements AutoCloseable {
   private static final Pattern TOKEN = Pattern.compile("(\"token\":\")[^\"]*");
 
   private final HistoryWriter history;
-  private final OutageLog outageLog = new OutageLog(); private final Transport transport;
+  private final OutageLog outageLog = new OutageLog();
+  private final Transport transport;
   private final Map<URI, String> nodeIds = new HashMap<>();
 
   /** A request tag that sees each attempt first, on an event loop. */
@@ -54,7 +55,8 @@ public final class RecordedTransport implements AutoCloseable {
         new Transport(
             options
                 .withTimeouts(options.timeouts().attempt(), REQUEST_TIMEOUT)
-                .withListener(attempt -> { outageLog.recordAttempt(attempt);
+                .withListener(attempt -> {
+                  outageLog.recordAttempt(attempt);
                   if (!(attempt.request().tag() instanceof Interceptor interceptor
                       && interceptor.interceptAttempt(attempt))) {
                     recordAttempt(attempt);
@@ -72,7 +74,11 @@ public final class RecordedTransport implements AutoCloseable {
     if (reply.format() != Body.Format.JSON || reply.bytes().length > MAX_TOKEN_REPLY_BYTES) {
       return reply;
     }
-    return Body.of(TOKEN.matcher(new String(reply.decode(), StandardCharsets.UTF_8)).replaceAll("$1").getBytes(StandardCharsets.UTF_8));
+    return Body.of(
+        TOKEN
+            .matcher(new String(reply.decode(), StandardCharsets.UTF_8))
+            .replaceAll("$1")
+            .getBytes(StandardCharsets.UTF_8));
   }
 
   public Transport getTransport() {

@@ -1,18 +1,19 @@
 package com.cireda.ledger.simulator.run;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
-import java.time.Instant;
-import com.cireda.ledger.client.transport.TransportOptions;
-import com.cireda.ledger.simulator.measure.Slice;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.simulator.measure.Slice;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
 /**
- * Lets the shards of run {@code runNumber} wait for each other and exchange values. They share only the cluster, so each
- * registers a device whose clinician id is its value.
+ * Lets the shards of run {@code runNumber} wait for each other and exchange values. They share only
+ * the cluster, so each registers a device whose clinician id is its value.
  */
 record ShardBarrier(ClusterFile cluster, int runNumber, Slice shard) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -25,15 +26,23 @@ record ShardBarrier(ClusterFile cluster, int runNumber, Slice shard) {
   Instant agreeOnStart(int phaseIndex, Instant earliest) throws IOException, InterruptedException {
     String proposal = Long.toString(earliest.plus(PROPAGATION_DELAY).toEpochMilli());
     return Instant.ofEpochMilli(
-        exchangeValues("start-" + phaseIndex, proposal).stream().mapToLong(Long::parseLong).max().orElseThrow());
+        exchangeValues("start-" + phaseIndex, proposal).stream()
+            .mapToLong(Long::parseLong)
+            .max()
+            .orElseThrow());
   }
 
   /** Returns whether every shard sustained its part of a phase. */
-  boolean agreeOnSustained(int phaseIndex, boolean isSustained) throws IOException, InterruptedException {
-    return exchangeValues("sustained-" + phaseIndex, Boolean.toString(isSustained)).stream().allMatch(Boolean::parseBoolean);
+  boolean agreeOnSustained(int phaseIndex, boolean isSustained)
+      throws IOException, InterruptedException {
+    return exchangeValues("sustained-" + phaseIndex, Boolean.toString(isSustained)).stream()
+        .allMatch(Boolean::parseBoolean);
   }
 
-  /** Waits until every shard has stated its {@code value} of {@code name}, and returns them, the first shard's first. */
+  /**
+   * Waits until every shard has stated its {@code value} of {@code name}, and returns them, the
+   * first shard's first.
+   */
   List<String> exchangeValues(String name, String value) throws IOException, InterruptedException {
     if (shard.count() == 1) {
       return List.of(value);
@@ -41,7 +50,8 @@ record ShardBarrier(ClusterFile cluster, int runNumber, Slice shard) {
     String prefix = "shard-%d-%s-".formatted(runNumber, name);
     Instant deadline = Instant.now().plus(TIMEOUT);
     TransportOptions options = cluster.toTransportOptions();
-    try (var transport = new Transport(options.withTimeouts(options.timeouts().attempt(), TIMEOUT))) {
+    try (var transport =
+        new Transport(options.withTimeouts(options.timeouts().attempt(), TIMEOUT))) {
       var admin = new AdminClient(transport, cluster.adminToken());
       admin.registerDevice(prefix + shard.index(), value);
       while (true) {
@@ -51,7 +61,8 @@ record ShardBarrier(ClusterFile cluster, int runNumber, Slice shard) {
         }
         if (Instant.now().isAfter(deadline)) {
           throw new IOException(
-              "%d of %d shards reached %s of run %d within %s".formatted(devices.size(), shard.count(), name, runNumber, TIMEOUT));
+              "%d of %d shards reached %s of run %d within %s"
+                  .formatted(devices.size(), shard.count(), name, runNumber, TIMEOUT));
         }
         Thread.sleep(POLL_INTERVAL);
       }

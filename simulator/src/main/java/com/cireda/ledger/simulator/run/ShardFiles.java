@@ -1,35 +1,36 @@
 package com.cireda.ledger.simulator.run;
 
-import java.util.UUID;
-import java.security.MessageDigest;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import com.cireda.ledger.client.ClusterFile;
-import java.util.stream.Stream;
-import java.io.OutputStream;
-import java.time.Duration;
-import org.slf4j.Logger;
-import java.io.IOException;
-import java.io.BufferedOutputStream;
-import java.nio.file.Files;
-import java.net.URI;
 import java.io.BufferedInputStream;
-import org.slf4j.LoggerFactory;
-import java.util.Objects;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies every shard's {@link SimulationDirectory} into that of the first, over TCP. The files have only synthetic data, and no token.
+ * Copies every shard's {@link SimulationDirectory} into that of the first, over TCP. The files have
+ * only synthetic data, and no token.
  *
  * @param secret what a sender must present; the shards exchange it through the cluster
  */
@@ -38,16 +39,25 @@ record ShardFiles(Path root, String secret) {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** Waits for the other shards, and then receives their files or sends its own. */
-  static void gatherFiles(SimulationDirectory directory, ShardBarrier barrier) throws IOException, InterruptedException { Path root = directory.root(); String name = "check-" + directory.reserveCheckNumber();
+  static void gatherFiles(SimulationDirectory directory, ShardBarrier barrier)
+      throws IOException, InterruptedException {
+    Path root = directory.root();
+    String name = "check-" + directory.reserveCheckNumber();
     if (barrier.shard().index() > 0) {
       // The value has the form HOST/PORT/SECRET.
       String[] receiver = barrier.exchangeValues(name, "sender").getFirst().split("/", -1);
-      new ShardFiles(root, receiver[2]).sendFiles(new InetSocketAddress(receiver[0], Integer.parseInt(receiver[1])));
+      new ShardFiles(root, receiver[2])
+          .sendFiles(new InetSocketAddress(receiver[0], Integer.parseInt(receiver[1])));
       return;
     }
     var files = new ShardFiles(root, UUID.randomUUID().toString());
-    try (var server = new ServerSocket(0, barrier.shard().count(), findLocalAddress(barrier.cluster()))) {
-      barrier.exchangeValues(name, "%s/%d/%s".formatted(server.getInetAddress().getHostAddress(), server.getLocalPort(), files.secret));
+    try (var server =
+        new ServerSocket(0, barrier.shard().count(), findLocalAddress(barrier.cluster()))) {
+      barrier.exchangeValues(
+          name,
+          "%s/%d/%s"
+              .formatted(
+                  server.getInetAddress().getHostAddress(), server.getLocalPort(), files.secret));
       files.receiveFiles(server, barrier.shard().count() - 1);
     }
   }
@@ -81,7 +91,9 @@ record ShardFiles(Path root, String secret) {
         throw new IOException("the connection closed before the files were stored");
       }
     } catch (IOException e) {
-      throw new IOException("cannot send %s to the first shard at %s: %s".formatted(root, receiver, e.getMessage()), e);
+      throw new IOException(
+          "cannot send %s to the first shard at %s: %s".formatted(root, receiver, e.getMessage()),
+          e);
     }
   }
 
@@ -99,7 +111,10 @@ record ShardFiles(Path root, String secret) {
           LOG.info("Received the files of {} of {} other shards", ++receivedCount, senderCount);
         }
       } catch (SocketTimeoutException e) {
-        throw new IOException("%d of %d other shards sent their files to %s".formatted(receivedCount, senderCount, server.getLocalSocketAddress()), e);
+        throw new IOException(
+            "%d of %d other shards sent their files to %s"
+                .formatted(receivedCount, senderCount, server.getLocalSocketAddress()),
+            e);
       }
     }
   }

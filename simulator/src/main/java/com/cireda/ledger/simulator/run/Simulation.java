@@ -124,10 +124,13 @@ public final class Simulation {
           observer.awaitRecomputed();
         }
       }
-      if (options.steps().containsAll(Set.of(SimulationOptions.Step.LOAD, SimulationOptions.Step.RUN))) {
+      if (options
+          .steps()
+          .containsAll(Set.of(SimulationOptions.Step.LOAD, SimulationOptions.Step.RUN))) {
         createBarrier(files.readLastRunNumber()).exchangeValues("load", "loaded");
       }
-      if (options.steps().contains(SimulationOptions.Step.RUN)) { applyZoneDelays();
+      if (options.steps().contains(SimulationOptions.Step.RUN)) {
+        applyZoneDelays();
         runLoad(observer, cpus);
       }
       if (options.steps().contains(SimulationOptions.Step.CHECK) && options.shard().count() > 1) {

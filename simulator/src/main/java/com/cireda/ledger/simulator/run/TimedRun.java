@@ -41,13 +41,15 @@ final class TimedRun implements AutoCloseable {
 
   private final EventContext context;
   private final SimulationOptions options;
-  private final ShardBarrier barrier; private final Scenario scenario;
+  private final ShardBarrier barrier;
+  private final Scenario scenario;
   private final List<WorkerHandle> workers = new ArrayList<>();
   private final List<ProcessHandle> tabletProcesses = new ArrayList<>();
   private final Map<String, EventRunner> eventRunners = new LinkedHashMap<>();
   private final List<PhaseResult> results = new ArrayList<>();
 
-  TimedRun(EventContext context, SimulationOptions options, ShardBarrier barrier) { this.barrier = barrier;
+  TimedRun(EventContext context, SimulationOptions options, ShardBarrier barrier) {
+    this.barrier = barrier;
     this.context = context;
     this.options = options;
     scenario = options.scenario();
@@ -62,7 +64,9 @@ final class TimedRun implements AutoCloseable {
     double rate = scenario.syncs().perSecond();
     if (search.enabled() && !search.probeRates().isEmpty()) {
       warmUp(search.probeRates().getFirst());
-      for (double probeRate : search.probeRates()) { runPhase(probeRate, Phase.Kind.PROBE); }
+      for (double probeRate : search.probeRates()) {
+        runPhase(probeRate, Phase.Kind.PROBE);
+      }
     } else if (search.enabled()) {
       warmUp(rate);
       RateSearch.findRate(rate, search.initialStep(), search.precision(), this::runTrial);

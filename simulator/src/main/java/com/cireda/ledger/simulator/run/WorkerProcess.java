@@ -1,12 +1,12 @@
 package com.cireda.ledger.simulator.run;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.simulator.cluster.Launcher;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,8 @@ final class WorkerProcess implements WorkerHandle {
   private static final int KILLED_STATUS = 137;
 
   private final WorkerTask task;
-  private final Process process; private final Thread errorCopier;
+  private final Process process;
+  private final Thread errorCopier;
 
   WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerTask task) throws IOException {
     this.task = task;
@@ -54,8 +55,10 @@ final class WorkerProcess implements WorkerHandle {
       builder.command().addAll(0, List.of("taskset", "--cpu-list", cpus.loadCpus()));
     }
     process = builder.start();
-    errorCopier = Thread.ofPlatform().daemon()
-        .start(() -> process.errorReader(UTF_8).lines().forEach(System.err::println));
+    errorCopier =
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> process.errorReader(UTF_8).lines().forEach(System.err::println));
     WorkerMain.writeLine(task, process.getOutputStream());
   }
 
@@ -116,7 +119,11 @@ final class WorkerProcess implements WorkerHandle {
     return new IOException(
         "worker %d of %s exited with status %d; %s"
             .formatted(
-                task.slice().index(), Objects.requireNonNullElse(task.feedName(), "the tablets"), status,
-                status == KILLED_STATUS ? "it was killed, as the kernel does when memory runs out" : "its error is above"));
+                task.slice().index(),
+                Objects.requireNonNullElse(task.feedName(), "the tablets"),
+                status,
+                status == KILLED_STATUS
+                    ? "it was killed, as the kernel does when memory runs out"
+                    : "its error is above"));
   }
 }

@@ -1,11 +1,11 @@
 package com.cireda.ledger.simulator.scenario;
 
-import java.util.random.RandomGenerator;
 import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.RowMix;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /**
  * The parameters of a simulation. {@code scenarios/defaults.yaml} documents every field.
@@ -156,17 +156,18 @@ public record Scenario(
 
     @JsonIgnore
     public boolean isEnabled() {
-      return !sizes.isEmpty(); }
-
-  public int drawMemberCount(RandomGenerator random) {
-    double draw = random.nextDouble();
-    for (SyncSize size : sizes) {
-      if ((draw -= size.share()) < 0) {
-        return size.memberCount();
-      }
+      return !sizes.isEmpty();
     }
-    return sizes.getLast().memberCount();
-  }
+
+    public int drawMemberCount(RandomGenerator random) {
+      double draw = random.nextDouble();
+      for (SyncSize size : sizes) {
+        if ((draw -= size.share()) < 0) {
+          return size.memberCount();
+        }
+      }
+      return sizes.getLast().memberCount();
+    }
   }
 
   /** The share of the visit syncs that cover {@code memberCount} members. */

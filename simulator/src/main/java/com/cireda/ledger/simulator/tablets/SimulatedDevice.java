@@ -4,11 +4,9 @@ import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
-import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.client.transport.StreamedReply;
 import com.cireda.ledger.client.transport.TruncatedReplyException;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
@@ -311,9 +309,16 @@ public final class SimulatedDevice {
 
   /** Equals the request of {@link DeviceClient}, which would digest every held chart again. */
   private Request createIncrementalRequest(SyncRequest sync) {
-    Wire.SyncRequest offer = heldContent.createOffer(packagesByMemberId.values(), id -> !withheldIds.contains(id)).build();
+    Wire.SyncRequest offer =
+        heldContent
+            .createOffer(packagesByMemberId.values(), id -> !withheldIds.contains(id))
+            .build();
     return encoder.createSyncRequest(
-        CompactCodec.createRequest(sync, List.of()).clearHeld().mergeFrom(offer).setIncremental(incremental.createOptions()).build());
+        CompactCodec.createRequest(sync, List.of())
+            .clearHeld()
+            .mergeFrom(offer)
+            .setIncremental(incremental.createOptions())
+            .build());
   }
 
   private Request createJsonRequest(String resource, Object body) {
@@ -361,7 +366,8 @@ public final class SimulatedDevice {
   }
 
   private void receiveStream(Request request) {
-    InputStream body = transport.getTransport().openWireStream(request); try (body) {
+    InputStream body = transport.getTransport().openWireStream(request);
+    try (body) {
       body.transferTo(OutputStream.nullOutputStream());
     } catch (IOException | UnavailableException _) {
       // The request's recorder has what arrived.

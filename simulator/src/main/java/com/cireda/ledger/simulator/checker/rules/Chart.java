@@ -36,7 +36,8 @@ public final class Chart {
   public Chart(Demographics member, Map<Fact, Long> arrivalTimes) {
     facts = List.copyOf(arrivalTimes.keySet());
     unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
-    stops = Terms.filterFacts(facts, Chart::isStop); hasVariants = facts.stream().map(Fact::recordId).distinct().count() < facts.size();
+    stops = Terms.filterFacts(facts, Chart::isStop);
+    hasVariants = facts.stream().map(Fact::recordId).distinct().count() < facts.size();
     this.arrivalTimes =
         fact ->
             fact.isFinding() ? fact.validFrom() : Objects.requireNonNull(arrivalTimes.get(fact));
@@ -57,7 +58,8 @@ public final class Chart {
       Chart base, @Nullable Fact removed, @Nullable Fact added, ToLongFunction<Fact> arrivalTimes) {
     birthDate = base.birthDate;
     deceasedAt = base.deceasedAt;
-    this.arrivalTimes = arrivalTimes; hasVariants = base.hasVariants;
+    this.arrivalTimes = arrivalTimes;
+    hasVariants = base.hasVariants;
     facts = replaceItem(base.facts, removed, added, _ -> true);
     unclassifiedFacts =
         replaceItem(base.unclassifiedFacts, removed, added, ValueSet::isUnclassified);

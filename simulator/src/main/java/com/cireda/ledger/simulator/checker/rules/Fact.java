@@ -139,7 +139,10 @@ public record Fact(
         || ValueSet.isUnclassified(this);
   }
 
-  /** Whether it is in a value set. The other relevant facts matter only beside an allergy or an unknown code. */
+  /**
+   * Whether it is in a value set. The other relevant facts matter only beside an allergy or an
+   * unknown code.
+   */
   public boolean isReadByRule() {
     return !ValueSet.findAll(this).isEmpty();
   }
@@ -154,9 +157,7 @@ public record Fact(
       case "lab", "vital" -> yearEnd;
       case "claim" -> system.endsWith("icd-10-cm") ? yearEnd : Micros.MIN;
       case "medicationDispense" ->
-          daysSupply == null
-              ? Micros.MIN
-              : validFrom + (daysSupply + 30) * Micros.DAY;
+          daysSupply == null ? Micros.MIN : validFrom + (daysSupply + 30) * Micros.DAY;
       case "medicationOrder", "medicationStatement", "allergy", "condition" -> validTo;
       default -> Micros.MIN;
     };

@@ -20,8 +20,7 @@ record Outcome(Truth truth, Supplier<Finding> finding) {
         allContradicting.addAll(chart.listVariants(fact));
       }
       boolean citesVariants =
-          allContradicting.stream()
-              .anyMatch(fact -> !chart.listVariants(fact).isEmpty());
+          allContradicting.stream().anyMatch(fact -> !chart.listVariants(fact).isEmpty());
       return new Conclusion(
           severity,
           Fact.collectEvidence(supporting),

@@ -109,7 +109,10 @@ final class Quantity {
           default -> value;
         };
     boolean isMet =
-        threshold.test(fact.comparator().equals("<") || fact.comparator().equals(">") ? Math.nextAfter(value, otherEnd) : value);
+        threshold.test(
+            fact.comparator().equals("<") || fact.comparator().equals(">")
+                ? Math.nextAfter(value, otherEnd)
+                : value);
     return isMet == threshold.test(otherEnd) ? Truth.of(isMet) : Truth.UNKNOWN;
   }
 

@@ -1,10 +1,10 @@
 package com.cireda.ledger.simulator.checker.rules;
 
-import java.util.regex.Pattern;
 import com.cireda.ledger.simulator.population.DrugProducts;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,7 +75,7 @@ enum ValueSet {
           "http://www.ama-assn.org/go/cpt", "CPT",
           "http://terminology.hl7.org/CodeSystem/v3-ActCode", "ActCode");
   private static final Pattern SNOMED_ID = Pattern.compile("[1-9]\\d{5,17}");
-private static final Map<Coding, List<ValueSet>> SETS_BY_CODING = new ConcurrentHashMap<>();
+  private static final Map<Coding, List<ValueSet>> SETS_BY_CODING = new ConcurrentHashMap<>();
 
   private final String definition;
 
@@ -97,7 +97,7 @@ private static final Map<Coding, List<ValueSet>> SETS_BY_CODING = new Concurrent
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
     if (fact.isEvent()) {
-      
+
       return !SYSTEM_NAMES.containsKey(fact.system())
           || ("SNOMED".equals(SYSTEM_NAMES.get(fact.system()))
               && !SNOMED_ID.matcher(fact.code()).matches());

@@ -1,20 +1,19 @@
 package com.cireda.ledger.simulator.checker.wire;
 
-import java.util.LinkedHashSet;
-import java.util.Collection;
-import java.util.Set;
 import com.cireda.ledger.client.compact.CompactCodec;
-import com.cireda.ledger.client.compact.HeldPackages;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -120,14 +119,18 @@ public final class KnownContent {
   }
 
   /**
-   * Returns the fields of an incremental request that list {@code held}, and offer those of them that {@code isOffered} accepts by id.
-   * A package that came as JSON cannot be offered.
+   * Returns the fields of an incremental request that list {@code held}, and offer those of them
+   * that {@code isOffered} accepts by id. A package that came as JSON cannot be offered.
    */
-  public synchronized Wire.SyncRequest.Builder createOffer(Collection<PackageSummary> held, Predicate<String> isOffered) {
+  public synchronized Wire.SyncRequest.Builder createOffer(
+      Collection<PackageSummary> held, Predicate<String> isOffered) {
     Wire.SyncRequest.Builder request = Wire.SyncRequest.newBuilder();
     Set<Long> chartDigests = new LinkedHashSet<>();
     for (PackageSummary summary : held) {
-      var item = Wire.HeldPackage.newBuilder().setMemberId(summary.memberId()).setPackageId(summary.packageId());
+      var item =
+          Wire.HeldPackage.newBuilder()
+              .setMemberId(summary.memberId())
+              .setPackageId(summary.packageId());
       KnownPackage known = packagesById.get(summary.packageId());
       if (known != null && isOffered.test(summary.packageId())) {
         item.setContentTag(known.payload.getContentTag());
