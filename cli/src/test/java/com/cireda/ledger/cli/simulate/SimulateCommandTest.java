@@ -49,6 +49,22 @@ class SimulateCommandTest {
   }
 
   @Test
+  void visitSyncsHaveNoViolation() throws IOException {
+    JsonNode report = runScenario("visit-smoke");
+
+    JsonNode syncs = report.required("syncs");
+    assertThat(syncs.path("count").asInt()).isEqualTo(32);
+    assertThat(syncs.path("findingCount").asInt())
+        .isGreaterThan(7 * 32)
+        .isEqualTo(syncs.path("appliedFindingCount").asInt());
+    assertThat(syncs.path("appliedDecisionShare").asDouble()).isGreaterThan(0.5);
+    assertThat(syncs.path("commitsPerSync").asDouble()).isPositive();
+    assertThat(report.at("/checks/charts").asInt()).isPositive();
+    assertThat(report.at("/cpuMicrosPerSync/cluster/apartFromFeed").asLong(Long.MAX_VALUE))
+        .isLessThan(report.at("/cpuMicrosPerSync/cluster/total").asLong());
+  }
+
+  @Test
   @Tag("slow")
   void shortDecadeReadsEveryVerdictBack() throws IOException {
     Path scenario =

@@ -3,6 +3,10 @@ package com.cireda.ledger.simulator.population;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.cireda.ledger.simulator.scenario.Scenarios;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +77,33 @@ class PopulationTest {
 
   private static double computeShare(List<Fact> rows, Predicate<Fact> condition) {
     return (double) rows.stream().filter(condition).count() / rows.size();
+  }
+
+  @Test
+  void visitPopulationHasTheBenchmarkCharts() throws IOException {
+    var visited =
+        new Population(
+            Scenarios.loadScenario("visit-storm", Map.of()).population().toSpec(7, SPEC.toEpoch()));
+    List<List<Fact>> charts =
+        IntStream.range(0, 500)
+            .mapToObj(visited::generateFacts)
+            .sorted(Comparator.comparingInt(List::size))
+            .toList();
+
+    assertThat(charts.get(250)).hasSizeBetween(920, 1080);
+    assertThat(charts.stream().filter(chart -> chart.size() >= 10_000).count()).isBetween(4L, 18L);
+    assertThat(
+            charts.stream()
+                .filter(chart ->
+                    chart.stream().anyMatch(fact -> fact.concept().code().equals("88805009")))
+                .count())
+        .isBetween(75L, 125L);
+    assertThat(
+            charts.get(250).stream()
+                .mapToLong(fact -> Duration.between(fact.validFrom(), SPEC.toEpoch()).toDays())
+                .max()
+                .orElseThrow())
+        .isBetween(3600L, 3650L);
   }
 
   @Test
