@@ -6,6 +6,7 @@ One entry per design decision: the problem, the options with their measurements,
 ## The sync
 
 - [Where the time goes](where-the-time-goes.md)
+- [Where the visit sync's time goes](visit-sync-time.md)
 - [One commit per sync](one-commit.md)
 - [The sync path](sync-path.md)
 - [Where a sync's CPU time goes](sync-cpu.md)

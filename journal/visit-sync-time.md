@@ -61,3 +61,18 @@ A sync of 20 members has about 5 ms of work on one replica, in parallel, beside 
 An earlier probe measured 129 to 146 ms. Its facts had no display texts or local codings, no chart exceeded 1,000 facts, and it omitted each member's first sync.
 
 **`visit-capacity` has no rate.** Its feed alone exceeds the cluster: 20 s of 20,000 rows/s took 34 s. With 15 syncs/s beside it, the cluster saved 10,200 rows/s and served 6 syncs/s, with a median wait of 32 s.
+
+## Each change by itself
+
+Alternating runs on a tenth of the population, without a feed or hedging. Every history was checked, and none had a violation. At 20 syncs/s the total includes much work that is not the syncs': compaction
+after the load, scrubbing and JIT compilation. The sum of the apply workers and the virtual threads is the better measure.
+
+```sh
+time-build run visit-profile --set scale=0.1 --set syncs.perSecond=20 --set syncs.warmupSeconds=30 --set syncs.seconds=24
+```
+
+| Commit | Change | Total CPU ms per sync | Apply workers | Virtual threads | Median, ms | p99, ms | Commits per sync |
+|---|---|---|---|---|---|---|---|
+| `5f222b59` | Release 0.5.0 | 461, 330, 339 | 257, 185, 191 | 66, 45, 48 | 185, 91, 97 | 1,204, 473, 601 | 1.044 |
+| `88f19ab0` | Findings are appended without a read, and evaluate only their rules | 171, 158, 174 | 63, 59, 66 | 19, 18, 20 | 25, 23, 27 | 239, 217, 213 | 1.044 |
+| `0d231bf7` | One commit per sync, and renewals without charts (two runs) | 152, 163 | 64, 66 | 11, 13 | 23, 23 | 169, 239 | 1.000 |

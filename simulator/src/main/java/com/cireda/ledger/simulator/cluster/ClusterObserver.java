@@ -177,6 +177,11 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
         });
   }
 
+  /** Waits until no node has visited members to prepare. Releases up to 0.5.0 prepare none. */
+  public void awaitPrepared() throws IOException, InterruptedException {
+    awaitStatuses("an empty cireda_prepare_backlog", _ -> sumMetric("cireda_prepare_backlog") == 0);
+  }
+
   /** Returns each node's status after its compaction. */
   public List<NodeStatus> compactNodes() throws IOException, InterruptedException {
     var statuses = new ConcurrentLinkedQueue<NodeStatus>();

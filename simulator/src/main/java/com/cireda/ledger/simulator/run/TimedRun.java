@@ -110,6 +110,7 @@ final class TimedRun implements AutoCloseable {
   }
 
   private void warmUp(double syncsPerSecond) throws IOException, InterruptedException {
+    awaitPreparedMembers();
     if (scenario.syncs().warmupSeconds() > 0) {
       runPhase(awaitEarliestStart(), syncsPerSecond, Phase.Kind.WARMUP);
     }
@@ -176,7 +177,16 @@ final class TimedRun implements AutoCloseable {
   private PhaseResult runPhase(double syncsPerSecond, Phase.Kind kind)
       throws IOException, InterruptedException {
     context.observer().awaitRecomputed();
+    awaitPreparedMembers();
     return runPhase(chooseStart(), syncsPerSecond, kind);
+  }
+
+  /** Real visits are scheduled hours before their syncs, not seconds. */
+  private void awaitPreparedMembers() throws IOException, InterruptedException {
+    if (scenario.syncs().visit().isEnabled()) {
+      LOG.info("Waiting for the nodes to prepare the visited members");
+      context.observer().awaitPrepared();
+    }
   }
 
   private PhaseResult runPhase(Instant start, double syncsPerSecond, Phase.Kind kind)
