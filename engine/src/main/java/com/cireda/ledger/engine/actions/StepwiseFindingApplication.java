@@ -32,9 +32,8 @@ import java.util.function.Consumer;
 
 /**
  * Gives each decision the verdict that it would get if every action had a request of its own. After
- * a finding, the rules that read it are previewed if a decision may cite their versions. The
- * member's evaluation is written only before a decision whose verdict it changes, and after the
- * last action.
+ * a finding, the rules that read it are previewed. The member's evaluation is written only before a
+ * decision whose verdict it changes, and after the last action.
  */
 final class StepwiseFindingApplication extends FindingApplication {
   /**
@@ -69,10 +68,6 @@ final class StepwiseFindingApplication extends FindingApplication {
   @Override
   FlatState applyInOrder(DecidedFindings findings, MemberStore.Head head, RuleChart chart) {
     List<FlatCitation> citations = findings.citations();
-    int lastDecisionIndex = citations.size() - 1;
-    while (lastDecisionIndex >= 0 && citations.get(lastDecisionIndex).isFinding()) {
-      lastDecisionIndex--;
-    }
     var standingRuleIds = new HashSet<String>();
     for (RecommendationState item : head.state().getRecommendationsList()) {
       if (!item.hasWithdrawal()) {
@@ -86,8 +81,7 @@ final class StepwiseFindingApplication extends FindingApplication {
     for (int index = 0; index <= citations.size(); index++) {
       List<Fact> facts = findings.factsByIndex().get(index);
       if (facts != null) {
-        if (!changes.addFindings(createBlock(facts), computeSetBits(facts))
-            || (index > lastDecisionIndex && changes.getCitableRuleIds().isEmpty())) {
+        if (!changes.addFindings(createBlock(facts), computeSetBits(facts))) {
           continue;
         }
         if (remainingPreviewCount-- > 0) {

@@ -116,6 +116,7 @@ final class UnwrittenChanges {
   /** Records what {@code facts}, the last ones added, do to each citable version. */
   void previewFindings(List<Fact> facts) {
     boolean hasRetraction = facts.stream().anyMatch(DecidedFindings::isRetraction);
+    evaluation.evaluateOutdatedRules();
     for (String ruleId : List.copyOf(citableRuleIds)) {
       RuleEvaluation preview = evaluation.previewRule(ruleId);
       if (preview == null) {

@@ -70,11 +70,14 @@ public final class MemberEvaluation {
   /** By rule index, those of the last outcome, or null if there is none that can be kept. */
   private final @Nullable RuleDependencies[] dependencies;
 
-  /** The rules that may read a fact which the member's last evaluation did not see. */
-  private final BitSet affectedRules = new BitSet();
+  /** The rules that may read a fact which their last outcome lacks. */
+  private final BitSet outdatedRules = new BitSet();
 
-  /** By rule index, its evaluation on the current facts, if any. */
+  /** By rule index, its last evaluation, or null if that is the member's stored one. */
   private final @Nullable RuleEvaluation[] evaluations;
+
+  /** Whether a rule's evaluation follows its last one, as if that had been written. */
+  private final boolean chainsEvaluations;
 
   private RuleEvaluation.@Nullable Input input;
 
@@ -122,6 +125,7 @@ public final class MemberEvaluation {
     rules = environment.rules().getRules();
     dependencies = new RuleDependencies[rules.size()];
     evaluations = new RuleEvaluation[rules.size()];
+    chainsEvaluations = environment.isEnabled(EngineFeature.BLIND_FINDINGS);
     lastCitableTime = head.state().getEvaluation().getSystemTime();
     for (Identifier identifier : member.getIdentifiersList()) {
       if (environment.isEnabled(EngineFeature.TRUNCATED_CHARTS)
@@ -175,16 +179,27 @@ public final class MemberEvaluation {
   /** Evaluates one rule on the findings so far. Returns null if none of them affects it. */
   public @Nullable RuleEvaluation previewRule(String ruleId) {
     int index = findRuleIndex(ruleId);
-    return index >= 0 && affectedRules.get(index) ? evaluateRule(index) : null;
+    if (index < 0) {
+      return null;
+    }
+    return outdatedRules.get(index) ? evaluateRule(index) : evaluations[index];
+  }
+
+  /**
+   * Evaluates the rules that the last findings affect. An unknown outcome keeps whichever version
+   * stands, so each step can matter to the result.
+   */
+  public void evaluateOutdatedRules() {
+    while (chainsEvaluations && !outdatedRules.isEmpty()) {
+      var _ = evaluateRule(outdatedRules.nextSetBit(0));
+    }
   }
 
   /** Gives an affected rule a new version, even if later findings restore the standing one. */
   public void supersedeVersion(String ruleId) {
-    supersededRuleIds.add(ruleId);
-    int index = findRuleIndex(ruleId);
-    RuleEvaluation evaluation = evaluations[index];
-    if (evaluation != null && evaluation.stands() && evaluation.getNewVersion() == null) {
-      evaluations[index] = null;
+    if (!chainsEvaluations) {
+      supersededRuleIds.add(ruleId);
+      outdatedRules.set(findRuleIndex(ruleId));
     }
   }
 
@@ -200,12 +215,15 @@ public final class MemberEvaluation {
     var retainedRuleIds = new HashSet<String>();
     for (int index = 0; index < rules.size(); index++) {
       String ruleId = rules.get(index).id();
-      if (dependencies[index] != null && !affectedRules.get(index)) {
+      RuleEvaluation rule =
+          dependencies[index] == null || outdatedRules.get(index)
+              ? evaluateRule(index)
+              : evaluations[index];
+      if (rule == null) {
         UnknownRecordTable.copyRule(previous.getEvaluation(), ruleId, evaluation);
         retainedRuleIds.add(ruleId);
         continue;
       }
-      RuleEvaluation rule = evaluateRule(index);
       rule.addUnknowns(evaluation);
       if (rule.stands()) {
         retainedRuleIds.add(ruleId);
@@ -267,8 +285,7 @@ public final class MemberEvaluation {
     for (int index = 0; setBits != 0 && index < rules.size(); index++) {
       RuleDependencies last = dependencies[index];
       if (last == null || (last.readSetBits() & setBits) != 0) {
-        affectedRules.set(index);
-        evaluations[index] = null;
+        outdatedRules.set(index);
         isAnyAffected = true;
       }
     }
@@ -276,15 +293,26 @@ public final class MemberEvaluation {
   }
 
   private RuleEvaluation evaluateRule(int index) {
-    RuleEvaluation evaluation = evaluations[index];
-    if (evaluation == null) {
-      boolean isSuperseded = supersededRuleIds.contains(rules.get(index).id());
-      evaluation = RuleEvaluation.evaluateRule(getInput(), index, isSuperseded);
-      evaluations[index] = evaluation;
-      dependencies[index] = evaluation.getDependencies();
-      affectedRules.set(index);
-    }
+    RuleEvaluation last = chainsEvaluations ? evaluations[index] : null;
+    RuleEvaluation evaluation =
+        RuleEvaluation.evaluateRule(
+            getInput(),
+            index,
+            supersededRuleIds.contains(rules.get(index).id()),
+            last == null ? null : last.getNewVersion());
+    evaluations[index] = evaluation;
+    dependencies[index] = evaluation.getDependencies();
+    outdatedRules.clear(index);
     return evaluation;
+  }
+
+  private @Nullable RecommendationVersion findStandingVersion(String ruleId) {
+    RuleEvaluation last = chainsEvaluations ? evaluations[findRuleIndex(ruleId)] : null;
+    if (last != null && (!last.stands() || last.getNewVersion() != null)) {
+      return last.getNewVersion();
+    }
+    RecommendationState state = Recommendations.findStanding(head.state(), ruleId);
+    return state == null ? null : versionReader.apply(state);
   }
 
   private RuleEvaluation.Input getInput() {
@@ -294,7 +322,7 @@ public final class MemberEvaluation {
               environment,
               freshness,
               head,
-              versionReader,
+              this::findStandingVersion,
               chart.getTimeline(),
               StandingEvidence.putRecords(chart.getFacts(), listUnloadedEvidence()),
               lastCitableTime,

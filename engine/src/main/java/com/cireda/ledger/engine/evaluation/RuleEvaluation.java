@@ -1,7 +1,6 @@
 package com.cireda.ledger.engine.evaluation;
 
 import com.cireda.ledger.engine.EngineFeature;
-import com.cireda.ledger.engine.event.Recommendations;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.freshness.Freshness;
 import com.cireda.ledger.engine.member.MemberStore;
@@ -18,7 +17,6 @@ import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Member;
-import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.UnknownRecords;
@@ -43,7 +41,7 @@ public final class RuleEvaluation {
     private final Environment environment;
     private final Freshness freshness;
     private final MemberStore.Head head;
-    private final Function<RecommendationState, RecommendationVersion> versionReader;
+    private final Function<String, @Nullable RecommendationVersion> standingFinder;
     private final Timeline timeline;
     private final List<Fact> facts;
     private final long lastCitableTime;
@@ -51,6 +49,7 @@ public final class RuleEvaluation {
     private @Nullable IntFunction<Assessment> ruleEvaluator;
 
     /**
+     * @param standingFinder returns the standing version of a rule id
      * @param lastCitableTime a standing version cites no fact that arrived later
      * @param changedSetBits a rule that reads none of these repeats its standing version
      */
@@ -58,7 +57,7 @@ public final class RuleEvaluation {
         Environment environment,
         Freshness freshness,
         MemberStore.Head head,
-        Function<RecommendationState, RecommendationVersion> versionReader,
+        Function<String, @Nullable RecommendationVersion> standingFinder,
         Timeline timeline,
         List<Fact> facts,
         long lastCitableTime,
@@ -66,7 +65,7 @@ public final class RuleEvaluation {
       this.environment = environment;
       this.freshness = freshness;
       this.head = head;
-      this.versionReader = versionReader;
+      this.standingFinder = standingFinder;
       this.timeline = timeline;
       this.facts = facts;
       this.lastCitableTime = lastCitableTime;
@@ -97,14 +96,9 @@ public final class RuleEvaluation {
           retainsFills ? this::listRetainedEvidence : _ -> List.of());
     }
 
-    private @Nullable RecommendationVersion findStandingVersion(String ruleId) {
-      RecommendationState state = Recommendations.findStanding(head.state(), ruleId);
-      return state == null ? null : versionReader.apply(state);
-    }
-
     /** Lists the cited facts among which a fill does not run out while a pharmacy is behind. */
     private List<Fact> listRetainedEvidence(String ruleId) {
-      RecommendationVersion version = findStandingVersion(ruleId);
+      RecommendationVersion version = standingFinder.apply(ruleId);
       if (version == null) {
         return List.of();
       }
@@ -143,12 +137,20 @@ public final class RuleEvaluation {
     rule = environment.rules().getRules().get(ruleIndex);
   }
 
-  static RuleEvaluation evaluateRule(Input shared, int ruleIndex, boolean isSuperseded) {
+  /** {@code unwritten} is the standing version if that is the result of an earlier preview. */
+  static RuleEvaluation evaluateRule(
+      Input shared,
+      int ruleIndex,
+      boolean isSuperseded,
+      @Nullable RecommendationVersion unwritten) {
     var evaluation = new RuleEvaluation(shared, ruleIndex, isSuperseded);
     Assessment assessment = shared.assessRule(ruleIndex);
     evaluation.recordDependencies(assessment);
     if (evaluation.member.getMergedInto().isEmpty()) {
       evaluation.applyOutcome(assessment.outcomes().getFirst());
+    }
+    if (evaluation.stands && evaluation.newVersion == null) {
+      evaluation.newVersion = unwritten;
     }
     return evaluation;
   }
@@ -191,7 +193,7 @@ public final class RuleEvaluation {
         isIndeterminate = indeterminate;
         RecommendationVersion standing =
             shared.head.state().getIdentityVersion() == member.getIdentityVersion()
-                ? shared.findStandingVersion(rule.id())
+                ? shared.standingFinder.apply(rule.id())
                 : null;
         stands =
             standing != null
@@ -312,7 +314,7 @@ public final class RuleEvaluation {
     int supportingOmittedCount = fires.supporting().size() - supporting.size();
     int contradictingOmittedCount = fires.contradicting().size() - contradicting.size();
     boolean isReplaced = isSuperseded || hasNewFact(supporting) || hasNewFact(contradicting);
-    RecommendationVersion standing = isReplaced ? null : shared.findStandingVersion(rule.id());
+    RecommendationVersion standing = isReplaced ? null : shared.standingFinder.apply(rule.id());
     if (standing != null
         && standing.getRuleVersion() == rule.version()
         && standing.getIdentityVersion() == member.getIdentityVersion()

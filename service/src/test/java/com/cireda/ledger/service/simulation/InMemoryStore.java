@@ -18,16 +18,26 @@ import java.util.TreeMap;
 final class InMemoryStore extends InMemoryWrites implements KeyValueReader {
   private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
 
+  private final Map<Table, Long> readBytes = new EnumMap<>(Table.class);
   private long readCount;
 
   long getReadCount() {
     return readCount;
   }
 
+  /** Returns the bytes of the values that were read from each table since the last call. */
+  Map<Table, Long> drainReadBytes() {
+    Map<Table, Long> drained = Map.copyOf(readBytes);
+    readBytes.clear();
+    return drained;
+  }
+
   @Override
   public byte[] get(Table table, byte[] key) {
     readCount++;
-    return getRows(table).get(key);
+    byte[] value = getRows(table).get(key);
+    readBytes.merge(table, value == null ? 0L : value.length, Long::sum);
+    return value;
   }
 
   @Override
@@ -45,6 +55,7 @@ final class InMemoryStore extends InMemoryWrites implements KeyValueReader {
       }
       rows.add(new Row(row.getKey(), row.getValue()));
       valueBytes += row.getValue().length;
+      readBytes.merge(table, (long) row.getValue().length, Long::sum);
     }
     return rows;
   }

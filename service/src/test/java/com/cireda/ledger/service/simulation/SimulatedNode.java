@@ -8,6 +8,7 @@ import com.cireda.ledger.engine.rules.RuleBundles;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ final class SimulatedNode {
   private final InMemoryStore catalogStore = new InMemoryStore();
   private final List<SimulatedReplica> replicas;
 
+  private Function<String, RuleBundle> compiler = SimulatedNode::compileBundle;
   private Catalog catalog;
 
   /** With {@code ignoresMemos}, the node evaluates every recomputed member itself. */
@@ -71,6 +73,11 @@ final class SimulatedNode {
     replicas.forEach(SimulatedReplica::crash);
   }
 
+  void restartWithCompiler(Function<String, RuleBundle> newCompiler) {
+    compiler = newCompiler;
+    restart();
+  }
+
   /** Applies the whole log and returns every stored row. */
   List<String> dumpRows() {
     replicas.forEach(replica -> replica.advanceTo(log.getLastPosition().index()));
@@ -81,12 +88,7 @@ final class SimulatedNode {
 
   private void openCatalog(Position position) {
     catalog =
-        new Catalog(
-            catalogStore,
-            position,
-            PARTITION_COUNT,
-            SimulatedNode::compileBundle,
-            new CacheSizes(1L << 30));
+        new Catalog(catalogStore, position, PARTITION_COUNT, compiler, new CacheSizes(1L << 30));
     // Odd positions leave the index incomplete, as on a node that has just started.
     if (position.index() % 2 == 0) {
       catalog.getMergedIdFilter().loadNextIds();
