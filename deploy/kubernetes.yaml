@@ -59,6 +59,16 @@ spec:
             - name: POD_INDEX
               valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
           ports: [{name: https, containerPort: 8443}]
+          # The disruption budget counts ready pods, so a voter is not ready before it has recovered its log.
+          # That can take as long as an outage, and a restart would not shorten it.
+          startupProbe:
+            httpGet: {scheme: HTTPS, port: https, path: "/ready?role=voter"}
+            periodSeconds: 1
+            failureThreshold: 1000000
+          livenessProbe:
+            httpGet: {scheme: HTTPS, port: https, path: /health}
+            timeoutSeconds: 10
+            failureThreshold: 12
           readinessProbe:
             httpGet: {scheme: HTTPS, port: https, path: /ready}
             periodSeconds: 1

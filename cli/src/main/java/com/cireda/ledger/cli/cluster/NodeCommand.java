@@ -2,8 +2,11 @@ package com.cireda.ledger.cli.cluster;
 
 import com.cireda.ledger.cli.common.ShutdownHook;
 import com.cireda.ledger.server.node.Node;
+import com.cireda.ledger.server.scheduling.CarrierWatchdog;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,10 +23,18 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ClassArchive.scheduleCreation();
-    Node node = Node.start(ClusterDirectory.readCurrentConfig(configFile));
-    try (var _ = new ShutdownHook(node::close)) {
-      node.awaitTermination();
+    try (var _ = new CarrierWatchdog(Duration.ofMillis(500), NodeCommand::haltStalledNode)) {
+      Node node = Node.start(ClusterDirectory.readCurrentConfig(configFile));
+      try (var _ = new ShutdownHook(node::close)) {
+        node.awaitTermination();
+      }
     }
     return 0;
+  }
+
+  /** Ends the process, so that its supervisor restarts it. The logger may be stalled too. */
+  private static void haltStalledNode() {
+    System.err.println("cireda: no request thread has run for a minute, so the node exits");
+    Runtime.getRuntime().halt(CommandLine.ExitCode.SOFTWARE);
   }
 }

@@ -285,7 +285,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Calls {@code onProgress} whenever the kernel has taken another part of a large body. */
   void sendReply(ReplyEncoder.Encoded encoded, Runnable onProgress) {
     replyState = ReplyState.SENDING;
-    keepsAlive &= !services.limiter().isDraining();
+    keepsAlive &=
+        !services.limiter().isDraining() && !encoded.reply().headers().containsKey("Connection");
     var _ = channel.write(createHead(encoded));
     ByteBuf body = omitsBody ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(encoded.body());
     boolean isIncremental = encoded.reply().body() instanceof Reply.IncrementalBody;
@@ -323,7 +324,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
       headers.add("Alt-Svc", alternativeService);
     }
     if (!keepsAlive) {
-      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     }
     return head;
   }

@@ -29,6 +29,8 @@ public enum Problem {
   }
 
   public ProblemException toException(String detail) {
-    return new ProblemException(status, code, detail);
+    var exception = new ProblemException(status, code, detail);
+    // A load balancer moves no established connection away from a node that is not ready.
+    return this == NOT_READY ? exception.withHeader("Connection", "close") : exception;
   }
 }

@@ -427,7 +427,9 @@ class HttpsServerTest {
   @Test
   void refusesWhileNodeIsNotReady() throws IOException {
     isReady = false;
-    assertProblem(post(createBody(20)).readResponse(), 503, "notReady");
+    RawConnection connection = post(createBody(20));
+    assertProblem(connection.readResponse(), 503, "notReady");
+    assertThatThrownBy(connection::readResponse).isInstanceOf(EOFException.class);
   }
 
   @Test
