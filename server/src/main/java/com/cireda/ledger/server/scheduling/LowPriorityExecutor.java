@@ -5,14 +5,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Runs short computations on threads with {@link PreemptibleThreads#lowerPriority}, whose rule they
- * must follow. Such a thread delays every safepoint while it waits for a CPU. So after a task that
- * took n times the tolerated duration, tasks run on their caller's thread until n squared times its
- * duration has passed.
+ * must follow, or on idle ones while no other process could starve those. Such a thread delays
+ * every safepoint while it waits for a CPU. So after a task that took n times the tolerated
+ * duration, tasks run on their caller's thread until n squared times its duration has passed.
  */
 public final class LowPriorityExecutor {
   static final Duration TOLERATED_DURATION = Duration.ofMillis(250);
@@ -26,16 +27,22 @@ public final class LowPriorityExecutor {
 
   /** Threads exist only while they are in use, so nothing needs closing. */
   public LowPriorityExecutor(String threadNamePrefix) {
-    this(
-        Executors.newCachedThreadPool(
-            PreemptibleThreads.createLowPriorityFactory(threadNamePrefix)),
-        System::nanoTime);
+    this(selectThreads(threadNamePrefix, new CpuContention()::isLow), System::nanoTime);
   }
 
   LowPriorityExecutor(Executor lowPriorityThreads, LongSupplier nanoClock) {
     this.lowPriorityThreads = lowPriorityThreads;
     this.nanoClock = nanoClock;
     bypassedUntilNanos = new AtomicLong(nanoClock.getAsLong());
+  }
+
+  /** A thread cannot leave {@code SCHED_IDLE} without privileges, so there are two pools. */
+  static Executor selectThreads(String namePrefix, BooleanSupplier isContentionLow) {
+    Executor idleThreads =
+        Executors.newCachedThreadPool(PreemptibleThreads.createIdleFactory(namePrefix));
+    Executor nicedThreads =
+        Executors.newCachedThreadPool(PreemptibleThreads.createLowPriorityFactory(namePrefix));
+    return task -> (isContentionLow.getAsBoolean() ? idleThreads : nicedThreads).execute(task);
   }
 
   /**

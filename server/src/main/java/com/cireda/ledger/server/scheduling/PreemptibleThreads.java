@@ -18,10 +18,9 @@ import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 
 /**
- * Makes a thread yield to those that serve requests. {@code SCHED_IDLE} would starve it beside
- * other processes, and every safepoint would wait for it. Since Linux 6.12, a waking thread
- * preempts one with a longer time slice (journal/compaction.md). Older kernels apply only the nice
- * value, and other systems nothing.
+ * Makes a thread yield to those that serve requests. Since Linux 6.12, a waking thread preempts one
+ * with a longer time slice (journal/compaction.md). Older kernels apply only the nice value, and
+ * other systems nothing.
  */
 public final class PreemptibleThreads {
   private static final Duration TIME_SLICE = Duration.ofMillis(20);
@@ -35,21 +34,23 @@ public final class PreemptibleThreads {
 
   // The layout of struct sched_attr.
   private static final long ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
   private static final int FLAGS_OFFSET = 8;
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
   private static final long CALLING_THREAD = 0;
+  private static final int SCHED_IDLE = 5;
 
   private PreemptibleThreads() {}
 
   /** Keeps the calling thread's share of the CPU. Threads that it starts are ordinary ones. */
   public static void lengthenTimeSlice() {
-    setAttributes(CALLING_THREAD, 0, RESET_ON_FORK);
+    setAttributes(CALLING_THREAD, 0, RESET_ON_FORK, false);
   }
 
   static void lengthenInheritedTimeSlice(long threadId) {
-    setAttributes(threadId, 0, 0);
+    setAttributes(threadId, 0, 0, false);
   }
 
   /** Returns a factory of daemon threads that start with {@link #lengthenTimeSlice}. */
@@ -62,12 +63,20 @@ public final class PreemptibleThreads {
    * virtual thread, which can start a carrier.
    */
   public static void lowerPriority() {
-    setAttributes(CALLING_THREAD, NICE_INCREMENT, 0);
+    setAttributes(CALLING_THREAD, NICE_INCREMENT, 0, false);
   }
 
   /** Returns a factory of daemon threads that start with {@link #lowerPriority}. */
   public static ThreadFactory createLowPriorityFactory(String namePrefix) {
     return createFactory(namePrefix, PreemptibleThreads::lowerPriority);
+  }
+
+  /**
+   * As {@link #createLowPriorityFactory}, with {@code SCHED_IDLE}: a waking thread treats their
+   * CPUs as free. Other processes can starve such a thread, and every safepoint then waits for it.
+   */
+  static ThreadFactory createIdleFactory(String namePrefix) {
+    return createFactory(namePrefix, () -> setAttributes(CALLING_THREAD, NICE_INCREMENT, 0, true));
   }
 
   private static ThreadFactory createFactory(String namePrefix, Runnable initializer) {
@@ -104,7 +113,7 @@ public final class PreemptibleThreads {
    * rise in priority, leaves the thread as it is.
    */
   @SuppressWarnings("restricted")
-  private static void setAttributes(long threadId, int niceIncrement, long flags) {
+  private static void setAttributes(long threadId, int niceIncrement, long flags, boolean isIdle) {
     Long number =
         SYSTEM_CALL_NUMBERS.get(
             System.getProperty("os.name") + " " + System.getProperty("os.arch"));
@@ -123,6 +132,9 @@ public final class PreemptibleThreads {
               systemCall.invokeExact(
                   number + 1, ProcessHandle.current().pid(), attributes, ATTRIBUTES_BYTES, 0L)
           == 0) {
+        if (isIdle) {
+          attributes.set(JAVA_INT, POLICY_OFFSET, SCHED_IDLE);
+        }
         attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
         attributes.set(
             JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);

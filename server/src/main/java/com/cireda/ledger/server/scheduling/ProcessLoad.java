@@ -17,7 +17,7 @@ public final class ProcessLoad {
     return 3 * cpuNanos < elapsedNanos * Runtime.getRuntime().availableProcessors();
   }
 
-  private static long readCpuNanos() {
+  static long readCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 }

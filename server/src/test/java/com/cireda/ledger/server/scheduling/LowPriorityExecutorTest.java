@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -50,7 +51,17 @@ class LowPriorityExecutorTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void threadsKeepAShareOfABusyCpu() {
-    assertThat(new LowPriorityExecutor("low-").runTask(LowPriorityExecutorTest::readPolicy))
+    var isContentionLow = new AtomicBoolean(true);
+    var threads =
+        new LowPriorityExecutor(
+            LowPriorityExecutor.selectThreads("low-", isContentionLow::get), nanos::get);
+    assertThat(threads.runTask(LowPriorityExecutorTest::readPolicy))
+        .as("SCHED_IDLE")
+        .isEqualTo("5");
+
+    isContentionLow.set(false);
+
+    assertThat(threads.runTask(LowPriorityExecutorTest::readPolicy))
         .as("the scheduling policy, which must not be SCHED_IDLE")
         .isEqualTo(readPolicy());
   }
