@@ -88,14 +88,18 @@ public final class Heads {
     cache.put(Keys.append(memberKey, event.systemTime()), event.encodeHead());
   }
 
-  public synchronized void recordFacts(byte[] holderKey, long systemTime, boolean becamePending) {
+  /** Returns whether the holder's append time is cached, as it is for a visited member. */
+  public synchronized boolean recordFacts(
+      byte[] holderKey, long systemTime, boolean becamePending) {
     changeTimes.recordChange(holderKey, systemTime);
     if (becamePending) {
       cache.replaceFirstByte(holderKey, (byte) 1);
     }
-    if (appendTimes.get(holderKey, false) != null) {
+    boolean isVisited = appendTimes.get(holderKey, false) != null;
+    if (isVisited) {
       appendTimes.put(holderKey, Longs.toByteArray(systemTime));
     }
+    return isVisited;
   }
 
   /**

@@ -17,6 +17,7 @@ import com.cireda.ledger.engine.evaluation.Imports;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.member.HeadPreloader;
 import com.cireda.ledger.engine.member.Heads;
+import com.cireda.ledger.engine.member.MemberIdSet;
 import com.cireda.ledger.engine.member.MemberStore;
 import com.cireda.ledger.engine.member.PendingMembers;
 import com.cireda.ledger.engine.reviews.ActionReviews;
@@ -64,6 +65,9 @@ public final class Partition {
   private final MemberUpdates memberUpdates;
   private final RecentRows recentRows;
   private final CachedCharts cachedCharts;
+
+  /** The visited members whose cached state lacks a feed's facts. */
+  private final MemberIdSet changedMemberIds = new MemberIdSet();
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
   public Partition(
@@ -200,6 +204,17 @@ public final class Partition {
     }
   }
 
+  public int countChangedMembers() {
+    return changedMemberIds.size();
+  }
+
+  /** Returns the visited members that a feed has changed and that are evaluated. Thread-safe. */
+  public List<String> drainChangedMembers() {
+    return changedMemberIds.toList().stream()
+        .filter(id -> !pending.contains(id) && changedMemberIds.remove(id))
+        .toList();
+  }
+
   public CachedCharts getCachedCharts() {
     return cachedCharts;
   }
@@ -247,9 +262,13 @@ public final class Partition {
 
   private void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context) {
     boolean becamePending = !isEvaluated && pending.recordFacts(group, context);
-    store
-        .getHeads()
-        .recordFacts(Keys.encode(group.getHolder()), context.systemTime(), becamePending);
+    boolean isVisited =
+        store
+            .getHeads()
+            .recordFacts(Keys.encode(group.getHolder()), context.systemTime(), becamePending);
+    if (isVisited && !isEvaluated) {
+      var _ = changedMemberIds.add(group.getHolder());
+    }
   }
 
   private static void applyRowWrite(RowWrite write, KeyValueWriter writer) {

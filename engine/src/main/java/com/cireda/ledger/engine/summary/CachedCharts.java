@@ -7,7 +7,9 @@ import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.MemberCache.Kind;
 import com.cireda.ledger.engine.storage.Messages;
+import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.timeline.ChartHandle;
+import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.ChartMemory;
 import com.cireda.ledger.engine.timeline.StoredChart;
 import com.cireda.ledger.model.ChartBlock;
@@ -61,8 +63,11 @@ public final class CachedCharts {
     byte[] later =
         appendTimes.applyAsLong(memberId) <= base.asOf()
             ? new byte[0]
-            : ChartHandle.open(reader, memberId, asOf)
-                .copyBlocksAfter(base.asOf(), MAX_EXTENSION_BYTES);
+            : copyLaterBlocks(
+                ChartHandle.open(reader, memberId, asOf),
+                base.asOf(),
+                base.isNearlyFull(),
+                MAX_EXTENSION_BYTES);
     ChartState extended =
         later == null
             ? null
@@ -84,16 +89,21 @@ public final class CachedCharts {
     boolean isCached =
         (latest == null || latest.systemTime() <= asOf)
             && environment.isEnabled(EngineFeature.SEGMENTED_CHARTS);
+    ChartHandle chart = ChartHandle.open(reader, memberId, asOf);
+    boolean isNearlyFull = ChartLimits.isNearlyFull(chart.index());
     var derivation =
         new ChartDerivation(
             environment,
             asOf,
             checkpoint -> {
               if (isCached) {
-                putEntry(Kind.CHART_CHECKPOINT, memberId, asOf, checkpoint.toByteArray());
+                putEntry(
+                    Kind.CHART_CHECKPOINT,
+                    memberId,
+                    asOf,
+                    checkpoint.toBuilder().setIsNearlyFull(isNearlyFull).build().toByteArray());
               }
             });
-    ChartHandle chart = ChartHandle.open(reader, memberId, asOf);
     int minRecordCount =
         latest == null ? MIN_FIRST_CHECKPOINT_RECORD_COUNT : MIN_CHECKPOINT_RECORD_COUNT;
     ChartState state =
@@ -103,7 +113,7 @@ public final class CachedCharts {
                     chart.estimateHeapBytes(),
                     () -> derivation.deriveFromChart(chart.loadChart(), minRecordCount)));
     if (isCached) {
-      var _ = tryPutState(memberId, state);
+      var _ = tryPutState(memberId, isNearlyFull ? state.markNearlyFull() : state);
     }
     return state.getChart();
   }
@@ -116,11 +126,16 @@ public final class CachedCharts {
   private Optional<ChartState> deriveFromCheckpoint(ChartHandle chart, ChartDerivation derivation) {
     MemberCache.Entry entry =
         cache.findEntry(Kind.CHART_CHECKPOINT, chart.holder(), derivation.asOf());
+    if (entry == null) {
+      return Optional.empty();
+    }
+    boolean wasNearlyFull =
+        WireReader.findVarint(
+                ByteSpan.of(entry.value()), ChartCheckpoint.IS_NEARLY_FULL_FIELD_NUMBER)
+            != 0;
     byte[] later =
-        entry == null
-            ? null
-            : chart.copyBlocksAfter(entry.systemTime(), MAX_BYTES_AFTER_CHECKPOINT);
-    if (entry == null || later == null) {
+        copyLaterBlocks(chart, entry.systemTime(), wasNearlyFull, MAX_BYTES_AFTER_CHECKPOINT);
+    if (later == null) {
       return Optional.empty();
     }
     return ChartMemory.READS.runTask(
@@ -166,6 +181,14 @@ public final class CachedCharts {
 
   private void putEntry(Kind kind, String memberId, long asOf, byte[] value) {
     cache.putEntry(kind, memberId, new MemberCache.Entry(asOf, value));
+  }
+
+  /** The compaction that makes a chart nearly full may refuse facts of earlier blocks. */
+  private static byte @Nullable [] copyLaterBlocks(
+      ChartHandle chart, long systemTime, boolean wasNearlyFull, int maxBytes) {
+    return ChartLimits.isNearlyFull(chart.index()) == wasNearlyFull
+        ? chart.copyBlocksAfter(systemTime, maxBytes)
+        : null;
   }
 
   private static List<ChartBlock> parseBlocks(byte[] chart, long asOf) {

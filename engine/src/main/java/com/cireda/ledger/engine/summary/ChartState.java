@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param chartRow a result of {@link EncodedChart#toRow}
  * @param sections by {@link ChartSection}, as {@link SectionBuilder} encodes them
  * @param filter has the records that were not spilled; null if the state cannot be extended
+ * @param isNearlyFull whether the stored chart was so when this state was derived
  * @param spilledAt the system time of the separate filter with the other records, or zero
  */
 record ChartState(
@@ -26,6 +27,7 @@ record ChartState(
     Map<ChartSection, ByteSpan> sections,
     ByteSpan recentRecords,
     @Nullable RecordFilter filter,
+    boolean isNearlyFull,
     long spilledAt) {
   static ChartState decode(byte[] encoded) {
     var input = new WireReader(ByteSpan.of(encoded));
@@ -41,6 +43,7 @@ record ChartState(
         sections,
         input.readBytes(),
         input.readVarint() == 0 ? null : new RecordFilter(input.readBytes()),
+        input.readVarint() != 0,
         input.readVarint());
   }
 
@@ -60,6 +63,7 @@ record ChartState(
     if (filter != null) {
       output.appendDelimited(filter.getBytes());
     }
+    output.appendVarint(isNearlyFull ? 1 : 0);
     output.appendVarint(spilledAt);
     return output.toByteArray();
   }
@@ -82,6 +86,27 @@ record ChartState(
   /** Returns the state after its records have moved to a separate filter. */
   ChartState spillFilter(RecordFilter remainder) {
     return new ChartState(
-        asOf, rulesActivatedAt, engineVersion, chartRow, sections, recentRecords, remainder, asOf);
+        asOf,
+        rulesActivatedAt,
+        engineVersion,
+        chartRow,
+        sections,
+        recentRecords,
+        remainder,
+        isNearlyFull,
+        asOf);
+  }
+
+  ChartState markNearlyFull() {
+    return new ChartState(
+        asOf,
+        rulesActivatedAt,
+        engineVersion,
+        chartRow,
+        sections,
+        recentRecords,
+        filter,
+        true,
+        spilledAt);
   }
 }

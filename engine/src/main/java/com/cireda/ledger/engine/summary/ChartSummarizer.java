@@ -182,6 +182,7 @@ final class ChartSummarizer {
         sections,
         recent.encodeEntries(),
         filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build(),
+        base != null && base.isNearlyFull(),
         base == null ? 0 : base.spilledAt());
   }
 

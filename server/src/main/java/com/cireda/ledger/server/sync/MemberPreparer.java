@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.sync;
 
 import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.partition.Partition;
 import com.cireda.ledger.engine.storage.CacheCounter;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
@@ -8,6 +9,7 @@ import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -18,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds the cached state of the members that clinicians will visit, on this node's replicas. A
- * sync builds what is missing, so this yields to syncs. Thread-safe.
+ * Builds the cached state of the members that clinicians will visit, on this node's replicas, and
+ * updates it after a feed. A sync builds what is missing, so this yields to syncs. Thread-safe.
  */
 public final class MemberPreparer {
   private static final Logger LOG = LoggerFactory.getLogger(MemberPreparer.class);
@@ -31,6 +33,11 @@ public final class MemberPreparer {
 
   /** Limits the work beside syncs to 5% of one thread. */
   private static final int REST_FACTOR = 19;
+
+  /** A member is updated once after a feed, and not after each of its rows. */
+  private static final Duration FEED_PAUSE = Duration.ofSeconds(2);
+
+  private static final Duration MAX_FEED_DELAY = Duration.ofMinutes(10);
 
   private final LocalReplicas replicas;
   private final BooleanSupplier hasSpareCapacity;
@@ -44,6 +51,9 @@ public final class MemberPreparer {
   // For the thread that calls prepareMembers.
   private long seenSliceCount = countSyncSlices();
   private long resumeNanos = System.nanoTime();
+  private long feedCheckNanos = resumeNanos;
+  private long feedUpdateNanos = resumeNanos;
+  private int seenChangedCount;
 
   public MemberPreparer(LocalReplicas replicas, BooleanSupplier hasSpareCapacity) {
     this.replicas = replicas;
@@ -73,6 +83,9 @@ public final class MemberPreparer {
     long sliceCount = countSyncSlices();
     boolean isServing = sliceCount != seenSliceCount;
     seenSliceCount = sliceCount;
+    if (countBacklog() == 0 && startNanos - feedCheckNanos >= FEED_PAUSE.toNanos()) {
+      queueChangedMembers(startNanos);
+    }
     if (countBacklog() == 0 || !replicas.isCaughtUp() || !hasSpareCapacity.getAsBoolean()) {
       return;
     }
@@ -89,6 +102,22 @@ public final class MemberPreparer {
     if (isServing) {
       resumeNanos = startNanos + (REST_FACTOR + 1) * (System.nanoTime() - startNanos);
     }
+  }
+
+  private void queueChangedMembers(long nowNanos) {
+    feedCheckNanos = nowNanos;
+    List<Partition> partitions =
+        replicas.listPartitions().stream().map(PartitionReplica::getPartition).toList();
+    int changedCount = partitions.stream().mapToInt(Partition::countChangedMembers).sum();
+    if (changedCount == seenChangedCount || nowNanos - feedUpdateNanos > MAX_FEED_DELAY.toNanos()) {
+      feedUpdateNanos = nowNanos;
+      partitions.forEach(partition -> addMembers(partition.drainChangedMembers()));
+    }
+    seenChangedCount = changedCount;
+  }
+
+  private synchronized void addMembers(List<String> changedIds) {
+    memberIds.addAll(changedIds);
   }
 
   /** Returns false if none is queued. */

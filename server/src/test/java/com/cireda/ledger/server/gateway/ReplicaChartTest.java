@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.engine.storage.CacheCounter;
@@ -48,6 +49,28 @@ class ReplicaChartTest {
     assertThat(items.findValuesAsText("recordId")).containsExactly(tablet.deviceId + "/1");
     assertThat(parsePayload(tablet.sendSync(request)).at("/chart/vitals/items")).isEqualTo(items);
     assertThat(CacheCounter.CHARTS.getMissCount()).isEqualTo(derivationCount);
+  }
+
+  @Test
+  void aChartIsUpdatedAfterAFeedWithoutASync() throws Exception {
+    var _ = tablet.downloadWithChart();
+    patient.postRows(
+        """
+        'recordId': 'pulse', 'revision': 1, 'type': 'vital', 'value': 70,
+        'system': 'http://loinc.org', 'code': '8867-4', 'validFrom': '%s'
+        """
+            .formatted(node.getSystemTime()));
+    MemberCache cache = getReplica().getPartition().getMemberCache();
+
+    POLLING.waitUntil(
+        "the cached chart has the row",
+        () ->
+            new String(
+                    cache
+                        .findEntry(MemberCache.Kind.CHART, patient.memberId, Long.MAX_VALUE)
+                        .value(),
+                    ISO_8859_1)
+                .contains("pulse"));
   }
 
   @ParameterizedTest
