@@ -13,6 +13,9 @@ final class FlushClock {
   /** Keeps a quiet node, whose replay is short anyway, from writing many small files. */
   private static final int MAX_WEIGHT = 8;
 
+  /** A node is busy, however little its log grows, if an interval has this much apply time. */
+  private static final Duration MAX_APPLY_TIME = Duration.ofSeconds(4);
+
   private final long flushIntervalBytes;
   private long lastLogOffset;
   private long lastNanos;
@@ -23,15 +26,23 @@ final class FlushClock {
     lastNanos = nowNanos;
   }
 
-  /** Returns the weighted offset. {@code logOffset} restarts at 0 when the catalog is reopened. */
-  long advanceOffset(long logOffset, long nowNanos) {
+  /**
+   * Returns the weighted offset.
+   *
+   * @param logOffset restarts at 0 when the catalog is reopened
+   * @param applyNanos the time that all workers have spent on slices since the last call
+   */
+  long advanceOffset(long logOffset, long applyNanos, long nowNanos) {
     long grownBytes = Math.max(0, logOffset - lastLogOffset);
-    double intervalShare = (double) (nowNanos - lastNanos) / MAX_BUSY_INTERVAL.toNanos();
+    long maxBytes = Math.max(MAX_WEIGHT * grownBytes, convertToBytes(applyNanos, MAX_APPLY_TIME));
     weightedOffset +=
-        Math.clamp(
-            (long) (intervalShare * flushIntervalBytes), grownBytes, MAX_WEIGHT * grownBytes);
+        Math.clamp(convertToBytes(nowNanos - lastNanos, MAX_BUSY_INTERVAL), grownBytes, maxBytes);
     lastLogOffset = logOffset;
     lastNanos = nowNanos;
     return weightedOffset;
+  }
+
+  private long convertToBytes(long nanos, Duration interval) {
+    return (long) ((double) nanos / interval.toNanos() * flushIntervalBytes);
   }
 }

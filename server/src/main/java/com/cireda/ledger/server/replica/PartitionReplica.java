@@ -54,6 +54,7 @@ public final class PartitionReplica extends Replica {
 
   private volatile boolean lacksImportSource;
   private final AtomicLong lastImportIndex = new AtomicLong();
+  private final AtomicLong workerNanos = new AtomicLong();
 
   private final SliceQueue queue;
   private final ChartResponder charts;
@@ -91,6 +92,11 @@ public final class PartitionReplica extends Replica {
 
   public Partition getPartition() {
     return partition;
+  }
+
+  /** Returns the time that workers have spent on this replica's slices since the last call. */
+  long drainWorkerNanos() {
+    return workerNanos.getAndSet(0);
   }
 
   /** The replica must have reached the index of {@code read}. */
@@ -241,7 +247,11 @@ public final class PartitionReplica extends Replica {
     @Override
     public void runOnWorker(Priority priority, Runnable work) {
       (priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers())
-          .execute(work);
+          .execute(() -> {
+            long startNanos = System.nanoTime();
+            work.run();
+            workerNanos.addAndGet(System.nanoTime() - startNanos);
+          });
     }
 
     @Override

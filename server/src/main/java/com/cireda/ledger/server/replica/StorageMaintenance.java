@@ -31,7 +31,9 @@ public final class StorageMaintenance {
   /** Flushes, one at a time, the replicas that are due. For one thread. */
   public void flushDueReplicas() {
     List<Replica> open = replicas.listReplicas();
-    long offset = flushClock.advanceOffset(replicas.getLogOffset(), System.nanoTime());
+    long applyNanos =
+        replicas.listPartitions().stream().mapToLong(PartitionReplica::drainWorkerNanos).sum();
+    long offset = flushClock.advanceOffset(replicas.getLogOffset(), applyNanos, System.nanoTime());
     var due = new LinkedHashSet<Replica>(takeImportingReplicas(System.nanoTime()));
     due.addAll(flushSchedule.takeDueStores(open, offset));
     for (Replica replica : due) {
