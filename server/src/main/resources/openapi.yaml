@@ -1897,7 +1897,7 @@ components:
       properties:
         kind: {$ref: "#/components/schemas/SourceKind", description: Required for a new source.}
         maxLag: {type: string, format: duration, description: "48 hours for clinics, 46 days for claims, otherwise 24 hours."}
-        scope: {enum: [all, linked]}
+        scope: {enum: [all, linked, pending], description: "Pending counts as linked, and becomes all with the first fact or watermark."}
         timeZone: {type: string, description: "For dates, and for a file's times without an offset. Without it, dates are in UTC and such times are quarantined."}
         mayEnroll: {type: boolean, description: Lets the source's own token enrol its unknown patients.}
         completeExports: {type: boolean, description: "Declares that its Bulk Data exports have no filter that their manifests omit."}
@@ -1912,7 +1912,7 @@ components:
         watermark: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
         stale: {type: boolean}
         maxLag: {type: string, format: duration}
-        scope: {enum: [all, linked]}
+        scope: {enum: [all, linked, pending]}
         timeZone: {type: [string, "null"]}
         mayEnroll: {const: true}
         completeExports: {const: true}

@@ -230,6 +230,8 @@ public enum EngineFeature {
   RENEWAL_WITHOUT_CHART(6),
   /** A fact past the horizon of its value sets affects no evaluation, not even its due time. */
   FACT_HORIZONS(6),
+  /** A chart keeps the order of a resource's components, and lists no procedure as a condition. */
+  RESOURCE_PARTS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

@@ -44,7 +44,7 @@ final class NewSourceOptions {
           "Declare that the source's MLLP senders resend every message until it is acknowledged.")
   private @Nullable Boolean acknowledgedMllp;
 
-  /** Creates the source, or gives it the declarations and the time zone that it lacks. */
+  /** Creates the source, or gives it the declarations and the time zone that it lacks. A new source affects only its own patients until it delivers, because the command may fail. */
   void configureSource(AdminClient admin, String sourceId, PrintWriter messages) {
     Source existing = admin.findSource(sourceId).orElse(null);
     String zoneId = timeZone == null ? null : timeZone.getId();
@@ -54,11 +54,11 @@ final class NewSourceOptions {
             "source '" + sourceId + "' does not exist; pass --kind to create it");
       }
       messages.println("Creating source " + sourceId + " of kind " + kind);
-      admin.putSource(sourceId, createSource(kind, zoneId));
+      admin.putSource(sourceId, createSource(kind, "pending", zoneId));
     } else if ((existing.timeZone() == null && zoneId != null) || changesDeclaration(existing)) {
       admin.getSourceToken(sourceId); // Fails while it is revoked, which the update would end.
       admin.putSource(
-          sourceId, createSource(existing.kind(), existing.timeZone() == null ? zoneId : null));
+          sourceId, createSource(existing.kind(), null, existing.timeZone() == null ? zoneId : null));
     }
   }
 
@@ -80,9 +80,9 @@ final class NewSourceOptions {
     }
   }
 
-  private Source createSource(String sourceKind, @Nullable String zoneId) {
+  private Source createSource(String sourceKind, @Nullable String scope, @Nullable String zoneId) {
     return new Source(
-        sourceKind, null, null, zoneId, completeExports, unterminatedFiles, acknowledgedMllp);
+        sourceKind, null, scope, zoneId, completeExports, unterminatedFiles, acknowledgedMllp);
   }
 
   private boolean changesDeclaration(Source source) {

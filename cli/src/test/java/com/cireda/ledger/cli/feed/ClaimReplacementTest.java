@@ -1,5 +1,9 @@
 package com.cireda.ledger.cli.feed;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Collections2;
+import java.util.ArrayList;
+import java.util.List;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,7 +76,7 @@ class ClaimReplacementTest {
       importRecords(feed, formatClaim("a", number, number, number < 3 ? IDENTIFIED : BY_NUMBER));
     }
 
-    assertThat(feed.readFactField("@a", "code")).contains("c1", "c3");
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("c1", "c2", "c3");
     assertThat(feed.readQuarantine()).isNotEmpty();
   }
 
@@ -110,6 +114,47 @@ class ClaimReplacementTest {
 
     assertThat(feed.readFactField("@a", "code")).contains("c2").hasSize(expectedFactCount);
     assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-03-02, 1, 0", "2026-02-01, 2, 1"})
+  void anIdentifierWithdrawsOnlyAClaimOfAboutTheSameDate(String date, int expectedFactCount, int expectedItemCount) throws IOException {
+    importRecords(feed, formatClaim("a", 1, 2, IDENTIFIED + ",'billablePeriod':{'start':'" + date + "'}"), formatClaim("a", 2, 3, BY_NUMBER));
+
+    assertThat(feed.readFactField("@a", "code")).contains("c2").hasSize(expectedFactCount);
+    assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void aReplacementThatIsEnteredInErrorLeavesItsPriorClaimDisputed(boolean isNamedById, boolean isOneFile) throws IOException {
+    String prior = isNamedById ? BY_ID : BY_NUMBER;
+    List<String> claims = List.of(
+            formatClaim("a", 1, 2, IDENTIFIED),
+            formatClaim("a", 2, 3, prior),
+            formatClaim("a", 2, 4, prior + ",'status':'entered-in-error'"));
+    int orderCount = 0;
+    for (List<String> order : Collections2.permutations(claims)) {
+      String caseId = "@" + orderCount++;
+      var lines = new ArrayList<String>();
+      for (String claim : order) {
+        lines.add(RecordHistoryCase.formatRecord(claim, caseId));
+      }
+      for (List<String> file : Lists.partition(lines, isOneFile ? lines.size() : 1)) {
+        feed.importText("claims.ndjson", String.join("", file));
+      }
+
+      assertThat(feed.readFactField(caseId + "a", "code")).as("%s", order).containsExactly("c1");
+      assertThat(feed.readQuarantine()).as("%s", order).hasSize(orderCount);
+    }
+  }
+
+  @Test
+  void aComponentThatALaterVersionOmitsIsDisputed() throws IOException {
+    String result = "Observation a 'status':'final','valueInteger':4,'issued':'2026-03-0%dT00:00:00Z'";
+    importRecords(feed, result.formatted(2) + ",'component':[{'code':{'text':'Na'}}]", result.formatted(3));
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("components");
   }
 
   private static String formatPrior(String target) {

@@ -1,5 +1,8 @@
 package com.cireda.ledger.cli.feed;
 
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.client.api.Member;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -100,6 +103,24 @@ class FailedImportTest {
 
     feed.runCommand("import", file, hasMoreFiles ? other : file);
     assertThat(tryHeartbeat()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', false", "'patientId,recordId,type,system,code,validFrom\na,1,lab,L,K,never\n', true"})
+  void aSourceThatHasDeliveredNothingLeavesOtherMembersFresh(String text, boolean isHeartbeat) throws IOException {
+    feed.admin.enrollMembers(List.of(new Member(feed.sourceId, "Jo Doe", "1950-01-02", "female", null, List.of())));
+    Path file = feed.writeFile("bad.csv", text);
+    assertThat(CommandResult.runCommand(feed.createArguments("import", "--kind=lab", file)).exitCode()).isOne();
+    assertThat(listCoveringSources()).doesNotContain(feed.sourceId);
+
+    feed.runCommand("import", isHeartbeat ? WATERMARK : feed.writeFile("a.csv", HEADER + ROW));
+
+    assertThat(feed.readJson("/v1/sources/@").path("scope").asText()).isEqualTo("all");
+    assertThat(listCoveringSources()).contains(feed.sourceId);
+  }
+
+  private List<String> listCoveringSources() {
+    return feed.awaitAdvice("@").findValuesAsText("sourceId");
   }
 
   /** States a later watermark, and returns whether it has taken effect. */

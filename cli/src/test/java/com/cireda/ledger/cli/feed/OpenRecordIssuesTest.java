@@ -32,17 +32,14 @@ class OpenRecordIssuesTest {
     assertThat(feed.readWatermark()).as("watermark after the truncated file").isEqualTo("none");
   }
 
+
   @Test
-  @KnownIssue(value = "NF8", failure = "values of the test")
-  void aFinalThatOmitsTheNameOfAPlaceholdersTestReplacesItsResult() throws IOException {
-    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=%s 5=%d 11=%s";
+  @KnownIssue(value = "NF8", failure = "values of the two tests")
+  void theCorrectionOfAnotherTestUnderOneLocalCodeReplacesNoResult() throws IOException {
+    String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=LAB^%s 5=%d 11=%s";
+    importRecords(feed, result.formatted("01", "Potassium", 7, "F"), result.formatted("02", "Sodium", 140, "C"));
 
-    importRecords(
-        feed,
-        result.formatted("01", "UNK^Potassium", 6, "P"),
-        result.formatted("02", "UNK", 7, "F"));
-
-    assertThat(feed.readFactField("@a", "value")).as("values of the test").containsExactly("7");
+    assertThat(feed.readFactField("@a", "value")).as("values of the two tests").containsExactlyInAnyOrder("7", "140");
   }
 
   @Test
@@ -60,17 +57,6 @@ class OpenRecordIssuesTest {
         .containsExactly("7");
   }
 
-  @Test
-  @KnownIssue(value = "NH3", failure = "codes or items of the undated versions")
-  void aComponentThatAnUndatedVersionOmitsIsWithdrawnOrDisputed() throws IOException {
-    String result = "Observation a 'status':'final','valueInteger':4";
-
-    importRecords(feed, result + ",'component':[{'code':{'text':'Na'}}]", result);
-
-    assertThat(feed.readFactField("@a", "code").contains("Na") && feed.readQuarantine().isEmpty())
-        .as("codes or items of the undated versions")
-        .isFalse();
-  }
 
   @Test
   @KnownIssue(value = "RD43", failure = "items after the merge")

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.feed;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
@@ -136,6 +137,14 @@ public record RecordHistories(
       }
     }
     return differences;
+  }
+
+  /** Lists the titles of the cases with an effective fact that passes {@code filter}. */
+  List<String> listTitles(Predicate<JsonNode> filter) {
+    return cases.stream()
+        .filter(history -> Stream.of("a", "b").flatMap(patient -> readFacts(formatCaseId(history) + patient).stream()).anyMatch(filter))
+        .map(RecordHistoryCase::title)
+        .toList();
   }
 
   /** A record without an active fact may enrol nobody. */

@@ -46,6 +46,32 @@ class RecordHistoriesTest {
     assertThat(histories.findDifferences()).as("after a repeat").isEmpty();
   }
 
+  /** An earlier release dropped the labels, so importing its files again adds them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void securityLabelsReachEveryFactAndChangeNothingElse(boolean isRepeat) throws IOException {
+    RecordHistories histories = createHistories(history -> history.records().stream().noneMatch(record -> record.matches("(CSV|POST-|\\{).*")));
+    List<List<String>> steps = histories.listSteps();
+    if (isRepeat) {
+      histories.importSteps(steps);
+    }
+    histories.importSteps(steps.stream().map(step -> step.stream().map(RecordHistoriesTest::addLabel).toList()).toList());
+
+    assertThat(histories.findDifferences()).isEmpty();
+    assertThat(histories.listTitles(fact -> !fact.path("securityLabels").toString().equals("[\"R\"]"))).isEmpty();
+  }
+
+  private static String addLabel(String record) {
+    String label = "\"security\":[{\"code\":\"R\"}]";
+    if (record.startsWith("MSH")) {
+      // MSH-11 is the last field, and MSH-26 has the label.
+      return record.replaceFirst("\r", "|".repeat(15) + "R\r");
+    }
+    return record.contains("\"meta\":{")
+        ? record.replace("\"meta\":{", "\"meta\":{" + label + ",")
+        : record.replaceFirst("\\{", "{\"meta\":{" + label + "},");
+  }
+
   @Test
   void recordsOfOneBatchGiveTheirFacts() throws IOException {
     RecordHistories histories = createHistories(_ -> true);

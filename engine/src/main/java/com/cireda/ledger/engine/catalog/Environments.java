@@ -149,6 +149,10 @@ public final class Environments {
               quarantine.getLatentItems().deferItems(progress, systemTime, writer),
               systemTime,
               writer);
+      if (progress.getEndsPendingScope() && source.getScope() == Source.Scope.PENDING) {
+        source = source.toBuilder().setScope(Source.Scope.ALL).build();
+        invalidatedAt = systemTime;
+      }
       after = sourceWriter.putSource(after, source, systemTime, writer);
       if (Freshness.isBehind(
               before.sources().getOrDefault(source.getSourceId(), source), systemTime)

@@ -20,7 +20,7 @@ public record Environment(
   }
 
   public boolean hasLinkedSource() {
-    return sources.values().stream().anyMatch(source -> source.getScope() == Source.Scope.LINKED);
+    return sources.values().stream().anyMatch(source -> source.getScope() != Source.Scope.ALL);
   }
 
   public Environment withSource(Source source) {

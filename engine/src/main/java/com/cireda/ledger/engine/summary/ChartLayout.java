@@ -12,7 +12,7 @@ sealed interface ChartLayout permits CodedLayout, LegacyLayout {
   static ChartLayout of(Environment environment) {
     return !environment.isEnabled(EngineFeature.CODED_CHART_LAYOUT)
         ? new LegacyLayout(environment.rules())
-        : new CodedLayout(environment.rules());
+        : new CodedLayout(environment.rules(), environment.engineVersion());
   }
 
   /** Returns null if no chart from {@code asOf} on can show {@code fact}. */

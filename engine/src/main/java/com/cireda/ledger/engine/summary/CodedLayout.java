@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.summary;
 
+import com.cireda.ledger.engine.EngineFeature;
 import static com.cireda.ledger.engine.summary.ChartKeys.appendText;
 
 import com.cireda.ledger.engine.rules.FactMeaning;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the texts also tell facts apart, unless the rules know the subject. {@link ChartPruner} must
  * distinguish all that a key has.
  */
-record CodedLayout(RuleBundle rules) implements ChartLayout {
+record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
   /** Model-selected LOINC codes. Stored packages depend on them, so a change takes a version. */
   private static final Set<String> VITAL_SIGN_CODES =
       Set.of(
@@ -31,7 +32,9 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
           "8351-9", "8302-2", "8306-3", "9843-4", "39156-5", "72514-3");
 
   private static final Pattern NUMBER = Pattern.compile("\\d{1,4}");
-  private static final int POSITION_NUMBER_COUNT = 3;
+  private static final Pattern CLAIM_PROCEDURE_ID =
+      Pattern.compile("(.*\\^)?(Claim|ExplanationOfBenefit)/[^/]*/procedure/\\d+.*");
+private static final int POSITION_NUMBER_COUNT = 3;
 
   @Override
   public @Nullable Placement placeFact(Fact fact, long asOf) {
@@ -56,6 +59,12 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
   }
 
   private @Nullable ChartSection findDiagnosisSection(Fact fact) {
+    if (fact.getType() == Fact.Type.CLAIM
+        && EngineFeature.RESOURCE_PARTS.isEnabledIn(engineVersion)
+        && fact.getRecordId().contains("/procedure/")
+        && CLAIM_PROCEDURE_ID.matcher(fact.getRecordId()).matches()) {
+      return null;
+    }
     List<Code> codes = listCodes(fact);
     FactMeaning meaning = rules.describeFact(fact);
     if (meaning.isAllergy() || codes.stream().anyMatch(CodedLayout::isAllergyStatus)) {
@@ -147,12 +156,16 @@ record CodedLayout(RuleBundle rules) implements ChartLayout {
 
   /**
    * The parts of one report share their record id up to its last slash. Their sub-ids and line
-   * numbers follow it.
-   */
+   * numbers follow it. The components of a FHIR Observation have their numbers after its whole id. */
   @Override
   public long computePosition(Fact fact) {
     String recordId = fact.getRecordId();
     int partStart = recordId.lastIndexOf('/') + 1;
+    if (recordId.startsWith("Observation/", partStart - "Observation/".length())
+        && EngineFeature.RESOURCE_PARTS.isEnabledIn(engineVersion)) {
+      int componentStart = recordId.indexOf('#', partStart);
+      partStart = componentStart < 0 ? recordId.length() : componentStart;
+    }
     long position = recordId.substring(0, partStart).hashCode();
     Matcher numbers = NUMBER.matcher(recordId.substring(partStart));
     for (int index = 0; index < POSITION_NUMBER_COUNT; index++) {

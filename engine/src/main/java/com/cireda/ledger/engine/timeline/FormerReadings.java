@@ -24,7 +24,7 @@ public final class FormerReadings {
             .clearReissueRevision()
             .clearSystemTime()
             .clearFiling()
-            .clearGroupPrefix()
+            .clearGroupPrefix().clearSecurityLabels()
             .build();
     return Hashing.sha256().hashBytes(statement.toByteArray()).asLong();
   }

@@ -97,7 +97,7 @@ final class ClaimResources {
       }
       Coding coding =
           line.element.equals("procedure")
-              ? facts.getCoding(line.concept).toProcedure()
+              ? facts.getCoding(line.concept).toProcedure(translation)
               : facts.getCoding(line.concept);
       if (line.element.equals("item")
           && coding.isLocal()

@@ -209,6 +209,31 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
             .allMatch(group -> first.group(group).equals(second.group(group)));
   }
 
+  /** Whether two labels of results have one number, but contradict each other in their names. */
+  public static boolean hasOtherName(String label, String otherLabel) {
+    return !mayBeEqual(label, otherLabel) && mayBeEqual(removeNames(label), otherLabel);
+  }
+
+  /** Whether two labels of results state a name of the same kind, and agree in it. */
+  public static boolean hasSameName(String label, String otherLabel) {
+    Matcher first = RESULT_LABEL.matcher(label);
+    Matcher second = RESULT_LABEL.matcher(otherLabel);
+    return first.matches()
+        && second.matches()
+        && mayBeEqual(label, otherLabel)
+        && IntStream.of(2, 3).anyMatch(group -> first.group(group) != null && second.group(group) != null);
+  }
+
+  /** Returns the matcher of the row as if it did not name its test. */
+  public InstanceMatcher ignoreNames() {
+    return new InstanceMatcher(row.toBuilder().setLabel(removeNames(row.getLabel())).build(), isRecurring);
+  }
+
+  private static String removeNames(String label) {
+    Matcher parts = RESULT_LABEL.matcher(label);
+    return parts.matches() ? parts.group(1) : label;
+  }
+
   public static List<RecordInstance> selectPreferred(
       List<RecordInstance> instances, Predicate<RecordInstance> filter) {
     List<RecordInstance> selected = select(instances, filter);

@@ -259,8 +259,10 @@ final class BatchPlan {
               + " is more than 5 minutes after the system time "
               + Transactions.formatTime(snapshot.asOf()));
     }
-    if (progress.hasWatermark()
-        || progress.getQuarantinedCount() > 0
+    progress.setEndsPendingScope(
+        snapshot.getSource(batch.sourceId()).getScope() == Source.Scope.PENDING
+            && (progress.hasWatermark() || !batch.facts().isEmpty()));
+    if (progress.hasWatermark() || progress.getEndsPendingScope() || progress.getQuarantinedCount() > 0
         || progress.getResolvedIdsCount() > 0) {
       proposal.editCatalog().setProgress(progress);
     }

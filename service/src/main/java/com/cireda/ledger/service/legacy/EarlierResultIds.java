@@ -1,5 +1,7 @@
 package com.cireda.ledger.service.legacy;
 
+import com.cireda.ledger.model.RecordHolders;
+import java.util.ArrayList;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Coding;
 import com.cireda.ledger.model.Fact;
@@ -42,11 +44,7 @@ public final class EarlierResultIds {
     List<Fact> retractions =
         rows.stream()
             .filter(row ->
-                row.getFiling().hasEarlierReading()
-                    && row.getRecordId().startsWith("OBX/")
-                    && releases.hasEarlierReaders()
-                    && releases.predatesReaders(getTime(row) - MAX_IMPORTER_LAG_MICROS)
-                    && !RecordLimits.isRefused(row, proposal))
+                mayHaveEarlierId(row, releases) && !RecordLimits.isRefused(row, proposal))
             .flatMap(row ->
                 row.getFiling().getEvent().getKind() == RecordEvent.Kind.MEASUREMENT
                     ? streamMeasurements(row, entries)
@@ -56,8 +54,7 @@ public final class EarlierResultIds {
                     .setSourceId(stored.getSourceId())
                     .setPatientId(stored.getPatientId())
                     .setRecordId(stored.getRecordId())
-                    // Below its reissue revision, an undated final would count as a new report.
-                    .setRevision(Math.max(stored.getRevision(), stored.getReissueRevision()) + 1)
+                    .setRevision(computeRetractionRevision(stored))
                     .setStatus(Fact.Status.RETRACTED)
                     .build())
             .distinct()
@@ -66,15 +63,59 @@ public final class EarlierResultIds {
     return retractions;
   }
 
+  /**
+   * Marks the records of the dated results that {@code rows} send again, which no undated row may replace.
+   * Returns the revisions that restore those that one has already replaced.
+   */
+  public static List<Fact> keepDatedResults(List<Fact> rows, EarlierReleases releases, RecordEntries entries) {
+    var restored = new ArrayList<Fact>();
+    for (Fact row : rows) {
+      if (FactContents.isActive(row) && mayHaveEarlierId(row, releases) && hasTimeInId(row) && entries.getStoredEntry(row.getRecordId()).getHoldersCount() > 0) {
+        RecordHolders entry = entries.getEntry(row.getRecordId());
+        entries.putEntry(row.getRecordId(), entry.toBuilder().setHasStatedTime(true).build());
+        long revision = computeRetractionRevision(row);
+        // A source's own deletion has a higher rank within its second.
+        if (revision % ReusedNumbers.RANK_COUNT == 1
+            && RecordEntries.findHighestRevision(entry).orElse(-1) == revision
+            && entries.readRevisions(List.of(row.getRecordId())).stream()
+                .noneMatch(stored -> stored.getRevision() == revision && FactContents.isActive(stored))) {
+          restored.add(FactContents.removeFiling(row).toBuilder().setRevision(revision + 1).clearReissueRevision().build());
+        }
+      }
+    }
+    return restored;
+  }
+
+  private static boolean mayHaveEarlierId(Fact row, EarlierReleases releases) {
+    return row.getFiling().hasEarlierReading()
+        && row.getRecordId().startsWith("OBX/")
+        && releases.hasEarlierReaders()
+        && releases.predatesReaders(getTime(row) - MAX_IMPORTER_LAG_MICROS);
+  }
+
+  /** The id of an undated result now has a visit or a facility instead. */
+  private static boolean hasTimeInId(Fact fact) {
+    String prefix = "OBX/" + fact.getPatientId() + "/";
+    return fact.getRecordId().startsWith(prefix) && fact.getRecordId().substring(prefix.length()).matches("\\d{4}-.*");
+  }
+
+  /** Below its reissue revision, an undated final would count as a new report. */
+  private static long computeRetractionRevision(Fact fact) {
+    return Math.max(fact.getRevision(), fact.getReissueRevision()) + 1;
+  }
+
   private static Stream<Fact> streamMeasurements(Fact row, RecordEntries entries) {
     String prefix = "OBX/" + row.getPatientId() + "/";
     return streamActive(row, prefix, entries)
-        // The earlier id has a time where the present one has a visit or a facility.
-        .filter(stored -> stored.getRecordId().substring(prefix.length()).matches("\\d{4}-.*"))
+        .filter(EarlierResultIds::hasTimeInId)
         .filter(stored ->
             stored.getCode().equals(row.getCode())
                 && stored.getValue() == row.getValue()
-                && stored.getValueText().equals(row.getValueText()));
+                && stored.getValueText().equals(row.getValueText()))
+        .filter(stored -> {
+          entries.loadEntries(List.of(stored.getRecordId()));
+          return !entries.getEntry(stored.getRecordId()).getHasStatedTime();
+        });
   }
 
   private static Stream<Fact> streamPlaceholders(Fact row, RecordEntries entries) {

@@ -71,7 +71,7 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  @KnownIssue(value = "JR1", failure = "supplies of the two fills")
+  
   void aSecondFillOfOneCounterAndDayKeepsTheFirst() {
     sendRows("pharmacy", createFill(1, 14), createFill(3, 1));
 
@@ -80,7 +80,7 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  @KnownIssue(value = "JR2", failure = "final of the other request")
+  
   void aLateFinalOutlastsTheCancellationOfADuplicateRequest() {
     sendRows(
         "lab",
@@ -96,7 +96,7 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  @KnownIssue(value = "JR3", failure = "values of the two draws")
+  
   void aLaboratorysSerialPreliminaryValuesOfOneOrderTimeStay() {
     for (int hour : List.of(1, 30)) {
       Fact.Builder result = createResult(Role.PROVISIONAL, hour, hour).setValidFrom(getTime(hour));
@@ -109,7 +109,7 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  @KnownIssue(value = "QC4", failure = "claim of the other date")
+  
   void aReplacementWhosePriorClaimHasNotArrivedKeepsAnotherWithItsIdentifier() {
     Fact.Builder other = createClaim(1, 40);
     other.getFilingBuilder().getRelationBuilder().addAliases("urn:prescriptions|7");
@@ -137,7 +137,7 @@ class AmbiguousWithdrawalTest {
             .setRecordId(ORDER_PREFIX + "2823-3/")
             .setGroupPrefix(ORDER_PREFIX)
             .setType(Fact.Type.LAB)
-            .setCode("2823-3")
+            .setSystem("http://loinc.org").setCode("2823-3")
             .setValue(value)
             .setValidFrom(DRAW_TIME);
     return setReport(row, role == Role.PROVISIONAL ? 1 : 3, role, hour);

@@ -203,7 +203,7 @@ class PartialReadingsTest {
 
   /** The undated row repeats the visit's first weight, so it adds no measurement of its own. */
   @Test
-  @KnownIssue(value = "JR4", failure = "times of the weights")
+  
   void keepsADatedMeasurementThatEqualsAnUndatedOneOfItsTime() {
     String weight = " vital loinc:29463-7 %d value=80";
     Fact.Builder dated = createRow("OBX/patient/2026-03-02/W/" + weight.formatted(3));
@@ -225,6 +225,42 @@ class PartialReadingsTest {
         .map(Fact::getValidFrom)
         .as("times of the weights")
         .contains(dated.getValidFrom());
+  }
+
+  @Test
+  void restoresADatedMeasurementThatIsResentAfterAnEqualUndatedOne() {
+    String weight = " vital loinc:29463-7 3 value=80";
+    Fact.Builder dated = createRow("OBX/patient/2026-03-02/W/" + weight).setRevision(4);
+    Fact.Builder undated = createEvent("OBX/patient/PV1-1/W/" + weight, RecordEvent.Kind.MEASUREMENT);
+    sendRows(dated);
+    upgradeEngine();
+
+    for (int importCount = 0; importCount < 2; importCount++) {
+      sendRows(undated);
+      sendRows(dated);
+
+      assertThat(listFacts()).map(Fact::getRecordId).containsExactlyInAnyOrder(dated.getRecordId(), undated.getRecordId());
+    }
+  }
+
+  @Test
+  void aRowReplacesExactlyWhatReleaseZeroFiveReadFromItsInput() {
+    Fact.Builder result = createRow("OBX/1//K/ lab loinc:2823-3 1 value=7").setUnit("258813002");
+    Fact.Builder order = createEvent("RXE/1 medication_order rx:860975 9", RecordEvent.Kind.ORDER).setUnit("258813002");
+    Fact.Builder other = result.clone().setRecordId("OBX/2//K/");
+    sendRows(result, order, other.clone().setUnit("mg/dL"));
+
+    for (int importCount = 0; importCount < 2; importCount++) {
+      for (Fact.Builder earlier : List.of(result, order, other)) {
+        Fact.Builder row = earlier.clone().setUnit("mmol/L");
+        row.getFilingBuilder().getEarlierReadingBuilder().setRow(earlier);
+        sendRows(row);
+      }
+
+      assertThat(listFacts())
+          .map(fact -> fact.getRecordId() + " " + fact.getUnit())
+          .containsExactlyInAnyOrder("OBX/1//K/ mmol/L", "RXE/1 mmol/L", "OBX/2//K/ mmol/L", "OBX/2//K/ mg/dL");
+    }
   }
 
   @Test

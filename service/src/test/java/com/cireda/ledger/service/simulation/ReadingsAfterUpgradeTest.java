@@ -59,9 +59,7 @@ class ReadingsAfterUpgradeTest {
     for (int importCount = 0; importCount < 2; importCount++) {
       scenario.ingestBatch(sourceId, rows, OptionalLong.empty());
 
-      Snapshot snapshot =
-          new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
-              .beginRead(Principal.ROOT, OptionalLong.empty());
+      Snapshot snapshot = beginRead();
       assertThat(
               IdentityLedger.listEffective(snapshot, "a").stream()
                   .map(fact -> "%.0f".formatted(fact.getValue()))
@@ -70,6 +68,29 @@ class ReadingsAfterUpgradeTest {
           .isEqualTo(values);
       assertThat(IdentityLedger.listOpenItems(snapshot, sourceId)).hasSize(isFlagged ? 1 : 0);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"F1:70, 0", "F2:70, 1"})
+  void aResendRestoresAResultThatTheDeletionOfAnotherTimeWithdrew(String deleted, int expectedCount) {
+    scenario.enrollMember("a");
+    Fact.Builder deletion = createRow("lab", deleted, 1).toBuilder().setStatus(Fact.Status.RETRACTED);
+    deletion.setRevision(deletion.getRevision() + TIER + 2).getFilingBuilder().getInstanceBuilder().setRole(Role.CORRECTION);
+    List<Fact> rows = List.of(createRow("lab", "F1:70", 0), deletion.build());
+    storeAsOneRecord("lab", rows);
+    scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
+    scenario.advanceClock(1);
+
+    for (int importCount = 0; importCount < 2; importCount++) {
+      scenario.ingestBatch("lab", rows, OptionalLong.empty());
+
+      assertThat(IdentityLedger.listEffective(beginRead(), "a")).hasSize(expectedCount);
+      assertThat(IdentityLedger.listOpenItems(beginRead(), "lab")).hasSize(expectedCount);
+    }
+  }
+
+  private Snapshot beginRead() {
+    return new Transactions(scenario.cluster.connectGateway(_ -> {}), null).beginRead(Principal.ROOT, OptionalLong.empty());
   }
 
   private void storeAsOneRecord(String sourceId, List<Fact> rows) {
@@ -90,7 +111,7 @@ class ReadingsAfterUpgradeTest {
                       row.getFiling().getInstance().toBuilder()
                           .clearGroupTime()
                           .setPatientId("a")
-                          .setContentDigest(FactContents.hashEssentials(row).asInt())
+                          .setContentDigest(FactContents.isActive(row) ? FactContents.hashEssentials(row).asInt() : 0)
                           .setSentAt(row.getFiling().getOrder().getSentAt())));
               entries.putEntry(RECORD_ID, entry.build());
               entries.proposeChanges();

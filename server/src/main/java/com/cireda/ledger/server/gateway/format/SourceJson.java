@@ -23,7 +23,7 @@ public final class SourceJson {
   private static final EnumNames<Source.Kind> KINDS =
       new EnumNames<>(EnumSet.range(Source.Kind.LAB, Source.Kind.HOME));
   private static final EnumNames<Source.Scope> SCOPES =
-      new EnumNames<>(EnumSet.of(Source.Scope.ALL, Source.Scope.LINKED));
+      new EnumNames<>(EnumSet.range(Source.Scope.ALL, Source.Scope.PENDING));
 
   private static final Map<Integer, String> OPTIONAL_NAMES_BY_FIELD_NUMBER =
       Map.of(

@@ -1,5 +1,7 @@
 package com.cireda.ledger.service.records.events;
 
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.service.legacy.EarlierRows;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Delivery;
@@ -326,6 +328,12 @@ public final class RowLogs {
   private void completeEarlierRow(RowLogEditor log, Fact row, SentRow sent) {
     if (row.getFiling().hasEarlierReading() && mayHaveEarlierImporter) {
       log.getRows().replacePartialReading(sent, context.zone(), EarlierTexts::mayHaveSameEvent);
+    }
+    if (EarlierRows.hasEarlierRow(row)) {
+      Fact earlier = FactContents.removeSecurityLabels(createSentRow(EarlierRows.getEarlierRow(row)).getFact());
+      log.getRows().replacePartialReading(sent, context.zone(),
+          (stored, _) -> FactContents.removeSecurityLabels(stored).equals(earlier)
+              || (mayHaveEarlierImporter && EarlierTexts.mayHaveSameEvent(stored, earlier)));
     }
   }
 

@@ -1,5 +1,7 @@
 package com.cireda.ledger.service.records.filing;
 
+import com.cireda.ledger.service.records.versions.OmittedComponents;
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.legacy.EarlierReleases;
@@ -57,6 +59,7 @@ public final class ClaimDirectory {
             .addRetractions(rows);
     facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+ OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ true);
     facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts =
         new LineVersions(snapshot, entries, proposal).compareVersions(facts, ClaimMoves::formatKey);
@@ -72,10 +75,9 @@ public final class ClaimDirectory {
     withdrawals.addAll(
         new ClaimMoves(snapshot, facts, entries, proposal).listWithdrawals(releases, zones));
     entries.proposeChanges();
-    return releases.replaceVariants(
-        facts,
-        Stream.concat(facts.stream().map(FactContents::removeFiling), withdrawals.stream())
-            .toList(),
-        entries::readRecords);
+    return AddedLabels.completeFacts(
+        AddedLabels.selectLabelled(rows.stream().filter(Fact::hasFiling).toList()),
+        releases.replaceVariants( facts, Stream.concat(facts.stream().map(FactContents::removeFiling), withdrawals.stream()) .toList(), entries::readRecords),
+        repeated -> entries.readRecords(repeated.stream().map(RecordKey::of).distinct().toList()));
   }
 }

@@ -74,8 +74,8 @@ public final class RecordDirectory {
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
     List<Fact> events = List.of();
     List<Fact> unqualified = List.of();
-    List<Fact> versions;
-    if (hasFiling) {
+    List<Fact> labelled = List.of();
+ List<Fact> versions; if (hasFiling) {
       unqualified =
           releases.adoptRecordIds(
               releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
@@ -83,13 +83,17 @@ public final class RecordDirectory {
           new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(unqualified);
       events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
       versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
-      versions =
-          new ArrayList<>(fileRows(snapshot, versions, entries, releases, zoneChanges, proposal));
+      versions = zoneChanges.alignRows(releases.withdrawUnqualified(versions, entries));
+      versions = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(versions);
+      labelled = AddedLabels.selectLabelled(versions);
+      versions = new ArrayList<>(orderRows(snapshot, versions, entries, releases, zoneChanges, proposal));
       versions.addAll(OmittedComponents.listRetractions(versions, entries));
+ versions.addAll(EarlierResultIds.keepDatedResults(versions, releases, entries));
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
     }
-    var result = new ArrayList<>(trackVersions(snapshot, versions, entries, releases, proposal));
+    var result = new ArrayList<>(AddedLabels.completeFacts(labelled, trackVersions(snapshot, versions, entries, releases, proposal),
+ repeated -> entries.readRevisions(repeated.stream().map(Fact::getRecordId).distinct().toList())));
     if (!events.isEmpty()) {
       result.addAll(RowLogs.addRows(snapshot, events, entries, proposal));
     }
@@ -158,18 +162,17 @@ public final class RecordDirectory {
     return appended;
   }
 
-  /** Completes the record ids of {@code rows}, and then their revisions. */
-  private static List<Fact> fileRows(
+  /** Completes the revisions of {@code rows}, which have their final record ids. */
+ private static List<Fact> orderRows(
       Snapshot snapshot,
       List<Fact> rows,
       RecordEntries entries,
       EarlierReleases releases,
       TimeZoneChanges zoneChanges,
       Proposal proposal) {
-    List<Fact> facts = zoneChanges.alignRows(releases.withdrawUnqualified(rows, entries));
-    facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
-    facts = zoneChanges.compareWithStored(facts, proposal);
+    List<Fact> facts = zoneChanges.compareWithStored(rows, proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
+ OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ false);
     facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts = new LineVersions(snapshot, entries, proposal).compareVersions(facts, Fact::getRecordId);
     facts = ResentRows.removeMarked(facts);

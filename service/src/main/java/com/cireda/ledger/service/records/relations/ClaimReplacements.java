@@ -40,6 +40,9 @@ public final class ClaimReplacements {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0015";
 
+  /** Precedes an alias in the entry of the versions that name it without replacing its claim. */
+  private static final String KEPT_PREFIX = "\u0015";
+
   private static final int RANK_COUNT = 4;
 
   private final Snapshot snapshot;
@@ -48,6 +51,7 @@ public final class ClaimReplacements {
   private final Proposal proposal;
   private final EarlierWithdrawals earlierWithdrawals;
   private final List<Fact> result = new ArrayList<>();
+ private final ReplacedClaims replaced;
 
   public ClaimReplacements(
       Snapshot snapshot,
@@ -60,6 +64,7 @@ public final class ClaimReplacements {
     this.sourceId = sourceId;
     this.entries = entries;
     this.proposal = proposal;
+ replaced = new ReplacedClaims(sourceId, entries, result);
   }
 
   /** Returns {@code rows} with the retractions of the claims and lines that they replace. */
@@ -69,7 +74,8 @@ public final class ClaimReplacements {
             .filter(ClaimReplacements::startsVersion)
             .map(row -> row.getFiling().getRelation())
             .flatMap(relation ->
-                Stream.concat(listAliases(relation).stream(), relation.getReplacesList().stream()))
+                Stream.concat(listAliases(relation).stream(),
+                    Stream.concat(relation.getReplacesList().stream(), relation.getKeepsList().stream()).flatMap(alias -> Stream.of(alias, KEPT_PREFIX + alias))))
             .map(KEY_PREFIX::concat)
             .toList();
     if (keys.isEmpty()) {
@@ -113,8 +119,8 @@ public final class ClaimReplacements {
       }
     }
     for (String alias : relation.getReplacesList()) {
-      ClaimAlias replacement =
-          use.toBuilder().setReplacementRevision(relation.getReplacementRevision()).build();
+      ClaimAlias.Builder stated = use.toBuilder().setReplacementRevision(relation.getReplacementRevision());
+      ClaimAlias replacement = (relation.hasTime() ? stated.setTime(relation.getTime()) : stated).build();
       putUse(alias, replacement);
       List<ClaimAlias> claims = listClaims(alias, replacement);
       claims.forEach(claim -> replaceClaim(alias, replacement, claim));
@@ -123,6 +129,12 @@ public final class ClaimReplacements {
       }
     }
     for (String prefix : relation.getKeepsList()) {
+      putUse(KEPT_PREFIX + prefix, use);
+      for (ClaimAlias replacement : listUses(prefix)) {
+        if (isReplacement(replacement) && isSameClaim(replacement, use) && isRevoked(prefix, replacement)) {
+          listClaims(prefix, replacement).forEach(claim -> replaceClaim(prefix, replacement, claim));
+        }
+      }
       for (String storedPrefix : RelatedIds.listStoredForms(use.getNamespace(), prefix)) {
         result.addAll(
             earlierWithdrawals.restoreClaim(
@@ -134,7 +146,11 @@ public final class ClaimReplacements {
       for (String alias : listAliases(relation)) {
         listUses(alias).stream()
             .filter(other -> isReplacement(other) && !isSameClaim(other, use))
-            .forEach(replacement -> replaceClaim(alias, replacement, use));
+            .forEach(replacement -> {
+              // An identifier that this claim shares puts the retraction of the others in doubt.
+              List<ClaimAlias> claims = listClaims(alias, replacement);
+              (isSharedIdentifier(alias, use, claims) ? claims : List.of(use)).forEach(claim -> replaceClaim(alias, replacement, claim));
+            });
       }
     }
   }
@@ -184,9 +200,14 @@ public final class ClaimReplacements {
                 Mark.CHANGE,
                 isOnlyClaim ? Content.MATCHING : Content.UNSTATED,
                 compareVersions(alias, replacement, claim)));
-    if (decision == Decision.DISPUTE
-        || (decision == Decision.WITHDRAW && isSharedIdentifier(alias, claim, claims))) {
-      disputeClaim(replacement, claim);
+    if (decision == Decision.DISPUTE) { disputeClaim(replacement, claim); }
+    else if (decision == Decision.WITHDRAW && mayBeKept(alias, replacement, claim, claims)) {
+      // Another replacement may withdraw the claim beyond doubt.
+      if (listUses(alias).stream().noneMatch(other -> isReplacement(other) && !isSameClaim(other, replacement) && !isSameClaim(other, claim)
+          && !mayBeKept(alias, other, claim, claims))) {
+        replaced.restoreLines(alias, claim, replacement);
+        disputeClaim(replacement, claim);
+      }
     } else if (decision == Decision.WITHDRAW && !alias.equals(claim.getPrefix())) {
       // Under the replacement's patient id, so that a split can undo it. A reader sends the same
       // row for a prior claim that is named by its own id.
@@ -204,6 +225,20 @@ public final class ClaimReplacements {
       }
       result.add(retraction.build());
     }
+  }
+
+  /** Whether {@code replacement} was taken back, or may mean another claim with the identifier. */
+  private boolean mayBeKept(String alias, ClaimAlias replacement, ClaimAlias claim, List<ClaimAlias> claims) {
+    return isRevoked(alias, replacement)
+        || isSharedIdentifier(alias, claim, claims)
+        || (alias.contains("|") && replacement.hasTime() && replaced.hasOtherDate(claim, replacement.getTime()));
+  }
+
+  /** Whether a later version of {@code replacement} was rejected or entered in error. */
+  private boolean isRevoked(String alias, ClaimAlias replacement) {
+    entries.loadEntries(List.of(KEY_PREFIX + KEPT_PREFIX + alias));
+    return listUses(KEPT_PREFIX + alias).stream()
+        .anyMatch(use -> isSameClaim(use, replacement) && use.getRevision() > replacement.getRevision());
   }
 
   /**

@@ -1,5 +1,7 @@
 package com.cireda.ledger.service.records.versions;
 
+import com.cireda.ledger.service.records.UnorderedRows;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordHolders;
@@ -112,8 +114,17 @@ final class GroupCancellations {
             baseId,
             record,
             () -> hasTarget(cancellation, readGroup(cancellation)));
-      }
-    }
+      } else if (isOutrankedFinal(row, cancellation)
+          && decideRecord(cancellation, createMatcher(cancellation), baseId, selectReports(record),
+              () -> hasTarget(cancellation, readGroup(cancellation))) != Decision.WITHDRAW) {
+        // It withdrew a pending result, but would not have withdrawn this final.
+        UnorderedRows.disputeOrder(row, List.of(cancellation), proposal).ifPresent(readingFiler);
+      } } }
+
+  private static boolean isOutrankedFinal(Fact row, Fact cancellation) {
+    return FactContents.isActive(row)
+        && row.getFiling().getInstance().getRole() != Role.PROVISIONAL
+        && Math.max(row.getRevision(), row.getReissueRevision()) < cancellation.getRevision();
   }
 
   private void cancelRecord(

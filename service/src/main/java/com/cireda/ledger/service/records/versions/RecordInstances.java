@@ -56,6 +56,8 @@ public final class RecordInstances {
   private final Snapshot snapshot;
 
   private final GroupCancellations cancellations;
+ private final PlaceholderResults placeholders;
+ private final EarlierWithdrawals earlierWithdrawals;
 
   /** The records that a row reached under another id of its member. */
   private final Set<String> joinedIds = new LinkedHashSet<>();
@@ -69,13 +71,14 @@ public final class RecordInstances {
     this.proposal = proposal;
     directory = new InstanceDirectory(snapshot, entries, releases);
     equalDraws = new EqualDraws(entries, proposal, result);
+ placeholders = new PlaceholderResults(entries, directory, proposal);
+ earlierWithdrawals = new EarlierWithdrawals(releases, entries, proposal);
     cancellations =
         new GroupCancellations(
             entries,
             directory,
             proposal,
-            this::fileRetraction,
-            new EarlierWithdrawals(releases, entries, proposal),
+            this::fileRetraction, earlierWithdrawals,
             result::add);
   }
 
@@ -103,10 +106,8 @@ public final class RecordInstances {
       } else if (row.getPrefix()) {
         cancellations.addCancellation(row);
       } else {
-        addRow(row);
-      }
-    }
-    entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
+        addRow(placeholders.relateRow(row)); } }
+ entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
     joinedIds.forEach(id -> PatientConflicts.markJoined(id, entries));
     return result;
   }
@@ -133,6 +134,9 @@ public final class RecordInstances {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
+      if (restoreOtherDraw(filed, matcher, select(known, other -> other.getStoredSuffix().equals(suffix)))) {
+        continue;
+      }
       int rowIndex = result.size();
       result.add(filed);
       if (instance.getRole() == Role.CORRECTION && row.getType() == Fact.Type.LAB) {
@@ -153,6 +157,28 @@ public final class RecordInstances {
       // The stored cancellations arrived first, so their retractions precede the row.
       Collections.rotate(result.subList(rowIndex, result.size()), -rowCount);
     }
+  }
+
+  /**
+   * Release 0.4.0 filed a deletion with a record of another time. If {@code row} repeats such a
+   * deletion, restores that {@code record} and returns true.
+   */
+  private boolean restoreOtherDraw(Fact row, InstanceMatcher matcher, List<RecordInstance> record) {
+    List<RecordInstance> reports = select(record, known -> !WithdrawalMatcher.isWithdrawal(known));
+    if (row.getStatus() != Fact.Status.RETRACTED || reports.isEmpty() || fitsWithdrawal(matcher, reports)) {
+      return false;
+    }
+    return result.addAll(earlierWithdrawals.restoreResult(row.getRecordId(), row));
+  }
+
+  /**
+   * Whether the reports with the order time of {@code row} are of one specimen. A laboratory may
+   * also number serial draws so, which matters for a test that a rule reads.
+   */
+  private boolean hasOneSpecimen(Fact row) {
+    return getSourceKind(row) == Source.Kind.LAB
+        && !(row.hasValue() && row.getFiling().getInstance().hasGroupTime()
+            && snapshot.getEnvironment().rules().describeFact(row).isListed());
   }
 
   /** A gateway of home devices has no specimens, and may send every reading under one number. */
@@ -222,9 +248,12 @@ public final class RecordInstances {
               isWithdrawal ? directory.allowForZoneChange(stated, row) : withdrawals.getLast();
           List<RecordInstance> reports = isWithdrawal ? record : List.of(stated);
           boolean isOwn = record.stream().anyMatch(other -> directory.isOwn(other, row));
-          if (new WithdrawalMatcher(withdrawal, matcher.isRecurring())
-                  .decide(reports, isOwn, !isOwn && !isWithdrawal && hasReport)
-              == Decision.DISPUTE) {
+          Decision decision = new WithdrawalMatcher(withdrawal, matcher.isRecurring()) .decide(reports, isOwn, !isOwn && !isWithdrawal && hasReport);
+          // A deletion that arrived first may have reworded the name of its test.
+          boolean mayBeReworded = decision == Decision.WITHDRAW && !isWithdrawal && !hasReport
+              && withdrawal.getSentAt() != stated.getSentAt()
+              && InstanceMatcher.hasOtherName(stated.getLabel(), withdrawal.getLabel());
+          if (decision == Decision.DISPUTE || mayBeReworded) {
             Fact disputed =
                 row.toBuilder()
                     .setRecordId(getBaseId(row) + (isWithdrawal ? otherSuffix : suffix))
@@ -353,7 +382,7 @@ public final class RecordInstances {
               List<RecordInstance> record = ownBySuffix.getOrDefault(candidate, List.of());
               return mayReplace(row, matcher, record)
                   && !matcher.isOtherProvisionalResult(
-                      row, record, getSourceKind(row) == Source.Kind.LAB)
+                      row, record, hasOneSpecimen(row))
                   && fitsWithdrawal(matcher, record);
             })
             .collect(Collectors.toSet());
@@ -377,7 +406,8 @@ public final class RecordInstances {
                   .noneMatch(other ->
                       other.getLabel().isEmpty()
                           || InstanceMatcher.mayBeEqual(other.getLabel(), instance.getLabel()));
-      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
+      
+      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel )) {
         disputeChange(row, suffixes);
         return List.of();
       }
@@ -534,6 +564,12 @@ public final class RecordInstances {
                       && (matcher.isChange()
                           || matcher.mayBeRedated(other)
                           || matcher.isStageOf(other, own)));
+    }
+    if (doubtful.isEmpty()) {
+      cause = "may be a report that rewords the name of another, and both are effective. If they are one test, delete or withdraw the outdated one";
+      doubtful =
+          select(matcher.ignoreNames().matchOwn(own),
+              other -> other.getSentAt() != instance.getSentAt() && InstanceMatcher.hasOtherName(instance.getLabel(), other.getLabel()));
     }
     if (!doubtful.isEmpty()) {
       RecordConflicts.proposeItem(

@@ -1,5 +1,7 @@
 package com.cireda.ledger.service.records.versions;
 
+import com.cireda.ledger.model.Relation.Role;
+import com.cireda.ledger.service.legacy.EarlierRows;
 import static com.cireda.ledger.records.FactContents.getContent;
 import static com.cireda.ledger.records.FactContents.isActive;
 
@@ -201,6 +203,9 @@ public final class RecordVersions {
       addLatest(sent, sent.getRevision(), filing.getOrder());
       return;
     }
+    if (repeatsDisputedFill(sent)) {
+      return;
+    }
     LatestVersion current = findLatest(sent);
     Fact row =
         removeKnownReissue(
@@ -214,6 +219,9 @@ public final class RecordVersions {
         : relation == Relation.OLDER
             && (mayReturnToContent(row, current)
                 || (isTiedWithChange(row, current) && !isPartOfCancellation(row)))) {
+      relation = Relation.UNKNOWN;
+    }
+    if (relation != Relation.SAME && mayBeSecondFill(row)) {
       relation = Relation.UNKNOWN;
     }
     switch (relation) {
@@ -233,6 +241,32 @@ public final class RecordVersions {
                   proposal)
               .ifPresent(this::addFact);
     }
+  }
+
+  /**
+   * Whether {@code row} and the latest version are fills of one id that differ in both time and
+   * supply. Neither is marked as a change, so they may be two partial fills.
+   */
+  private boolean mayBeSecondFill(Fact row) {
+    return isUnmarkedFill(row) && highestRevision % SourceZones.REVISIONS_PER_SECOND == 0
+        && !isRepeat(row)
+        && listRevisions().stream()
+            .filter(stored -> isActive(stored) && stored.getRevision() == highestRevision)
+            .anyMatch(stored ->
+                stored.getValidFrom() != row.getValidFrom()
+                    && stored.hasDaysSupply() && row.hasDaysSupply()
+                    && stored.getDaysSupply() != row.getDaysSupply());
+  }
+
+  /** A resend has a later time, but does not tell whether there were two fills. */
+  private boolean repeatsDisputedFill(Fact row) {
+    return isUnmarkedFill(row)
+        && hasContent(row, stored -> stored.getRevision() == highestRevision)
+        && listRevisions().stream().anyMatch(stored -> stored.getRevision() == highestRevision && UnorderedRows.isReading(stored));
+  }
+
+  private static boolean isUnmarkedFill(Fact row) {
+    return row.getType() == Fact.Type.MEDICATION_DISPENSE && row.getFiling().getRelation().getRole() == Role.SIBLING;
   }
 
   /**
@@ -357,8 +391,7 @@ public final class RecordVersions {
     return listRevisions().stream()
         .filter(stored -> isActive(stored) && getSentRevision(stored, row) == row.getRevision())
         .anyMatch(stored ->
-            releases.isFromEarlierRelease(stored)
-                || getContent(stored)
+            releases.isFromEarlierRelease(stored) || EarlierRows.hasSameInput(stored, row) || getContent(stored)
                     .equals(
                         getContent(
                             row.getFiling().getInherits() == Inheritance.START
@@ -833,13 +866,12 @@ public final class RecordVersions {
   }
 
   private boolean hasContent(Fact row, Predicate<Fact> filter) {
+ Fact content = getContent(row);
     return listRevisions().stream()
         .filter(stored ->
             stored.getStatus() != Fact.Status.REASSIGNED
                 || row.getStatus() == Fact.Status.REASSIGNED)
-        .filter(filter)
-        .map(FactContents::getContent)
-        .anyMatch(getContent(row)::equals);
+        .filter(filter).anyMatch(stored -> getContent(stored).equals(content) || EarlierRows.hasSameInput(stored, row));
   }
 
   /** Returns the revision of {@code stored} on the scale of {@code row}. */
