@@ -66,8 +66,9 @@ public record Coding(String system, String code, @Nullable String display, List<
           entry("ACTCODE", ACT_CODE),
           entry("HTTP://HL7.ORG/FHIR/V3/ACTCODE", ACT_CODE));
 
-  private static final Pattern ICD_10_OID = Pattern.compile(".*2\\.16\\.840\\.1\\.113883\\.6\\.(3|90)");
-private static final Pattern HYPHENATED_NDC = Pattern.compile("(\\d{4,5})-(\\d{3,4})-(\\d{1,2})");
+  private static final Pattern ICD_10_OID =
+      Pattern.compile(".*2\\.16\\.840\\.1\\.113883\\.6\\.(3|90)");
+  private static final Pattern HYPHENATED_NDC = Pattern.compile("(\\d{4,5})-(\\d{3,4})-(\\d{1,2})");
 
   /** Resolves {@code system}, a URI or an alias, and normalizes {@code code} within it. */
   public static Coding of(String system, String code, @Nullable String display) {
@@ -135,14 +136,16 @@ private static final Pattern HYPHENATED_NDC = Pattern.compile("(\\d{4,5})-(\\d{3
 
   /** Plain ICD-10 also stands for ICD-10-PCS, whose codes can look like diagnoses. */
   private Coding toProcedure() {
-    return (system.equals(ICD_10) || ICD_10_OID.matcher(system).matches()) && code.matches("[A-Z][0-9A-Z]{6}")
+    return (system.equals(ICD_10) || ICD_10_OID.matcher(system).matches())
+            && code.matches("[A-Z][0-9A-Z]{6}")
         ? new Coding(resolveSystem("I10P"), code, display, others)
         : this;
   }
 
   /** As {@link #toProcedure()}, which release 0.5.0 did not apply to an OID. */
   public Coding toProcedure(Translation translation) {
-    return translation.chooseReading(toProcedure(), Translation.Release.V0_5, system.equals(ICD_10) ? toProcedure() : this);
+    return translation.chooseReading(
+        toProcedure(), Translation.Release.V0_5, system.equals(ICD_10) ? toProcedure() : this);
   }
 
   /** Whether the CPT {@code modifier} reports that a measure's action was not performed. */

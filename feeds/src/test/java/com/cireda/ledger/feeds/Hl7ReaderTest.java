@@ -276,7 +276,8 @@ class Hl7ReaderTest {
         createResult(9, "", "^1", "F").replace("202603050900", "202603050900" + offset);
     assertThat(
             Translated.translateText(new Hl7Reader(zone, false), message)
-                .getSingleEffective()
+                .observations()
+                .getFirst()
                 .validFrom())
         .isEqualTo("2026-03-05T%02d:00:00Z".formatted(expectedHour));
   }

@@ -32,9 +32,18 @@ class UtcMessageTest {
   }
 
   @Test
+  void aResultThatFollowsItsMessageOnlyInTheSourcesZoneIsFlagged() throws IOException {
+    assertThat(translateText(MESSAGE.formatted("1400")).errors())
+        .singleElement()
+        .asString()
+        .contains("OBR-7", "give the source the zone UTC");
+    assertThat(translateText(MESSAGE.formatted("0900")).errors()).isEmpty();
+  }
+
+  @Test
   void theResultsOfOneSenderKeepTheirOrder() throws IOException {
-    String earlier = translateText(MESSAGE.formatted("1000")).getSingleEffective().validFrom();
-    String later = translateText(MESSAGE.formatted("1400")).getSingleEffective().validFrom();
+    String earlier = translateText(MESSAGE.formatted("0800")).getSingleEffective().validFrom();
+    String later = translateText(MESSAGE.formatted("1000")).observations().getFirst().validFrom();
 
     assertThat(earlier).as("time of the earlier draw").isLessThan(later);
   }

@@ -24,6 +24,8 @@ public record Dispute(String key, Cause cause, Fact row, List<Reading> readings)
     CANCELLED_VISIT("belongs to a visit whose admission was cancelled, and stays effective"),
     PLANNED_VISIT(
         "follows a pre-admission, has no admission or discharge that shows that it began, and is effective"),
+    EARLIER_END(
+        "ends earlier by its rows than an earlier release stored, and is effective with both ends"),
     UNKNOWN_START("has no row that states its start, and is effective"),
     FUTURE_CHANGE("changes its code at a future time, and is effective with both codes");
 

@@ -39,6 +39,24 @@ final class OrderReducer extends NumberedRecordReducer {
         .toList();
   }
 
+  /** Release 0.3.0 let a discontinuation extend a held order. A release may also be missing. */
+  @Override
+  List<Fact> listContradictingVersions(RecordState record, RowEvent seed) {
+    Fact stored = seed.fact();
+    boolean followsEnding =
+        seed.getDetails().getReadingKey().isEmpty()
+            && record.latest.getAction() == RecordEvent.Action.END;
+    return record
+        .streamEffective()
+        .filter(order ->
+            followsEnding
+                && order.getCode().equals(stored.getCode())
+                && order.hasValidTo()
+                && stored.hasValidTo()
+                && order.getValidTo() < stored.getValidTo())
+        .toList();
+  }
+
   @Override
   boolean startsAnotherRecord(RecordState record, RowEvent event) {
     return event.isOriginal()

@@ -49,6 +49,11 @@ abstract class Reducer {
     return true;
   }
 
+  /** Lists the versions of {@code record} that stay beside {@code seed}, which may be wrong. */
+  List<Fact> listContradictingVersions(RecordState record, RowEvent seed) {
+    return List.of();
+  }
+
   final Reduction reduceEvents(List<RowEvent> events) {
     EventOrder.groupEvents(events).forEach(this::foldGroup);
     finishFold();
@@ -151,8 +156,13 @@ abstract class Reducer {
         findRevised(seed)
             .orElseGet(() -> candidates.isEmpty() ? addRecord(seed) : candidates.getLast());
     record.seedId = seedId;
+    List<Fact> contradicting = listContradictingVersions(record, seed);
     record.applyChange(
         seed, version -> seed.hasContent() ? completeStart(seed, version) : RecordState.WITHDRAWN);
+    if (!contradicting.isEmpty()) {
+      record.setVersions(Stream.concat(record.versions.stream(), contradicting.stream()));
+      record.addDoubt(Dispute.Cause.EARLIER_END, seed);
+    }
     if (seed.hasContent() && seed.getDetails().getKind() != RecordEvent.Kind.LIST) {
       record.statements.add(seed);
       // An earlier release replaced such a record with this one, which may have been its

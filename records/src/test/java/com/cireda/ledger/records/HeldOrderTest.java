@@ -3,7 +3,6 @@ package com.cireda.ledger.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.model.RecordEvent;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +17,17 @@ class HeldOrderTest {
 
   /** The seed is what release 0.3.0 stored of those rows. */
   @Test
-  @KnownIssue(value = "QV1", failure = "the order after a repeated import")
-  void endsAtItsHoldAfterARepeatedImport() {
+  void isDisputedAfterARepeatedImport() {
     assertThat(reduceHistory("3 SEED met start=1 end=3; " + HISTORY))
-        .as("the order after a repeated import")
-        .isEqualTo("a met 1..2");
+        .isEqualTo("a met 1..2 EARLIER_END; a met 1..3 EARLIER_END");
+  }
+
+  @Test
+  void needsNoStewardIfItWasReleasedBeforeItsEnd() {
+    assertThat(
+            reduceHistory(
+                "4 SEED met start=1 end=4; 1 START met start=1; 2 END met start=1; 3 CHANGE met start=1; 4 END met start=1"))
+        .isEqualTo("a met 1..4");
   }
 
   private static String reduceHistory(String history) {

@@ -44,7 +44,10 @@ final class NewSourceOptions {
           "Declare that the source's MLLP senders resend every message until it is acknowledged.")
   private @Nullable Boolean acknowledgedMllp;
 
-  /** Creates the source, or gives it the declarations and the time zone that it lacks. A new source affects only its own patients until it delivers, because the command may fail. */
+  /**
+   * Creates the source, or gives it the declarations and the time zone that it lacks. A new source
+   * affects only its own patients until it delivers, because the command may fail.
+   */
   void configureSource(AdminClient admin, String sourceId, PrintWriter messages) {
     Source existing = admin.findSource(sourceId).orElse(null);
     String zoneId = timeZone == null ? null : timeZone.getId();
@@ -58,7 +61,8 @@ final class NewSourceOptions {
     } else if ((existing.timeZone() == null && zoneId != null) || changesDeclaration(existing)) {
       admin.getSourceToken(sourceId); // Fails while it is revoked, which the update would end.
       admin.putSource(
-          sourceId, createSource(existing.kind(), null, existing.timeZone() == null ? zoneId : null));
+          sourceId,
+          createSource(existing.kind(), null, existing.timeZone() == null ? zoneId : null));
     }
   }
 

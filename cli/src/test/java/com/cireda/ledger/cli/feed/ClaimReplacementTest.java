@@ -1,13 +1,13 @@
 package com.cireda.ledger.cli.feed;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Collections2;
-import java.util.ArrayList;
-import java.util.List;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -118,8 +118,12 @@ class ClaimReplacementTest {
 
   @ParameterizedTest
   @CsvSource({"2026-03-02, 1, 0", "2026-02-01, 2, 1"})
-  void anIdentifierWithdrawsOnlyAClaimOfAboutTheSameDate(String date, int expectedFactCount, int expectedItemCount) throws IOException {
-    importRecords(feed, formatClaim("a", 1, 2, IDENTIFIED + ",'billablePeriod':{'start':'" + date + "'}"), formatClaim("a", 2, 3, BY_NUMBER));
+  void anIdentifierWithdrawsOnlyAClaimOfAboutTheSameDate(
+      String date, int expectedFactCount, int expectedItemCount) throws IOException {
+    importRecords(
+        feed,
+        formatClaim("a", 1, 2, IDENTIFIED + ",'billablePeriod':{'start':'" + date + "'}"),
+        formatClaim("a", 2, 3, BY_NUMBER));
 
     assertThat(feed.readFactField("@a", "code")).contains("c2").hasSize(expectedFactCount);
     assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
@@ -127,9 +131,11 @@ class ClaimReplacementTest {
 
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false", "false, true"})
-  void aReplacementThatIsEnteredInErrorLeavesItsPriorClaimDisputed(boolean isNamedById, boolean isOneFile) throws IOException {
+  void aReplacementThatIsEnteredInErrorLeavesItsPriorClaimDisputed(
+      boolean isNamedById, boolean isOneFile) throws IOException {
     String prior = isNamedById ? BY_ID : BY_NUMBER;
-    List<String> claims = List.of(
+    List<String> claims =
+        List.of(
             formatClaim("a", 1, 2, IDENTIFIED),
             formatClaim("a", 2, 3, prior),
             formatClaim("a", 2, 4, prior + ",'status':'entered-in-error'"));
@@ -151,8 +157,10 @@ class ClaimReplacementTest {
 
   @Test
   void aComponentThatALaterVersionOmitsIsDisputed() throws IOException {
-    String result = "Observation a 'status':'final','valueInteger':4,'issued':'2026-03-0%dT00:00:00Z'";
-    importRecords(feed, result.formatted(2) + ",'component':[{'code':{'text':'Na'}}]", result.formatted(3));
+    String result =
+        "Observation a 'status':'final','valueInteger':4,'issued':'2026-03-0%dT00:00:00Z'";
+    importRecords(
+        feed, result.formatted(2) + ",'component':[{'code':{'text':'Na'}}]", result.formatted(3));
 
     assertThat(feed.readQuarantine()).singleElement().asString().contains("components");
   }

@@ -1,17 +1,17 @@
 package com.cireda.ledger.cli.feed;
 
-import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.client.api.Member;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.Main;
+import com.cireda.ledger.client.api.Member;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -106,11 +106,18 @@ class FailedImportTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', false", "'patientId,recordId,type,system,code,validFrom\na,1,lab,L,K,never\n', true"})
-  void aSourceThatHasDeliveredNothingLeavesOtherMembersFresh(String text, boolean isHeartbeat) throws IOException {
-    feed.admin.enrollMembers(List.of(new Member(feed.sourceId, "Jo Doe", "1950-01-02", "female", null, List.of())));
+  @CsvSource({
+    "'', false",
+    "'patientId,recordId,type,system,code,validFrom\na,1,lab,L,K,never\n', true"
+  })
+  void aSourceThatHasDeliveredNothingLeavesOtherMembersFresh(String text, boolean isHeartbeat)
+      throws IOException {
+    feed.admin.enrollMembers(
+        List.of(new Member(feed.sourceId, "Jo Doe", "1950-01-02", "female", null, List.of())));
     Path file = feed.writeFile("bad.csv", text);
-    assertThat(CommandResult.runCommand(feed.createArguments("import", "--kind=lab", file)).exitCode()).isOne();
+    assertThat(
+            CommandResult.runCommand(feed.createArguments("import", "--kind=lab", file)).exitCode())
+        .isOne();
     assertThat(listCoveringSources()).doesNotContain(feed.sourceId);
 
     feed.runCommand("import", isHeartbeat ? WATERMARK : feed.writeFile("a.csv", HEADER + ROW));

@@ -32,14 +32,18 @@ class OpenRecordIssuesTest {
     assertThat(feed.readWatermark()).as("watermark after the truncated file").isEqualTo("none");
   }
 
-
   @Test
   @KnownIssue(value = "NF8", failure = "values of the two tests")
   void theCorrectionOfAnotherTestUnderOneLocalCodeReplacesNoResult() throws IOException {
     String result = "%s ORU a OBR 3=%% 7=202603010800 / OBX 2=NM 3=LAB^%s 5=%d 11=%s";
-    importRecords(feed, result.formatted("01", "Potassium", 7, "F"), result.formatted("02", "Sodium", 140, "C"));
+    importRecords(
+        feed,
+        result.formatted("01", "Potassium", 7, "F"),
+        result.formatted("02", "Sodium", 140, "C"));
 
-    assertThat(feed.readFactField("@a", "value")).as("values of the two tests").containsExactlyInAnyOrder("7", "140");
+    assertThat(feed.readFactField("@a", "value"))
+        .as("values of the two tests")
+        .containsExactlyInAnyOrder("7", "140");
   }
 
   @Test
@@ -56,7 +60,6 @@ class OpenRecordIssuesTest {
         .as("values of the reworded test")
         .containsExactly("7");
   }
-
 
   @Test
   @KnownIssue(value = "RD43", failure = "items after the merge")

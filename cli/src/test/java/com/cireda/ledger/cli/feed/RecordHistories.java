@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.feed;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -142,7 +142,10 @@ public record RecordHistories(
   /** Lists the titles of the cases with an effective fact that passes {@code filter}. */
   List<String> listTitles(Predicate<JsonNode> filter) {
     return cases.stream()
-        .filter(history -> Stream.of("a", "b").flatMap(patient -> readFacts(formatCaseId(history) + patient).stream()).anyMatch(filter))
+        .filter(history ->
+            Stream.of("a", "b")
+                .flatMap(patient -> readFacts(formatCaseId(history) + patient).stream())
+                .anyMatch(filter))
         .map(RecordHistoryCase::title)
         .toList();
   }

@@ -50,15 +50,22 @@ class RecordHistoriesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void securityLabelsReachEveryFactAndChangeNothingElse(boolean isRepeat) throws IOException {
-    RecordHistories histories = createHistories(history -> history.records().stream().noneMatch(record -> record.matches("(CSV|POST-|\\{).*")));
+    RecordHistories histories =
+        createHistories(history ->
+            history.records().stream().noneMatch(record -> record.matches("(CSV|POST-|\\{).*")));
     List<List<String>> steps = histories.listSteps();
     if (isRepeat) {
       histories.importSteps(steps);
     }
-    histories.importSteps(steps.stream().map(step -> step.stream().map(RecordHistoriesTest::addLabel).toList()).toList());
+    histories.importSteps(
+        steps.stream()
+            .map(step -> step.stream().map(RecordHistoriesTest::addLabel).toList())
+            .toList());
 
     assertThat(histories.findDifferences()).isEmpty();
-    assertThat(histories.listTitles(fact -> !fact.path("securityLabels").toString().equals("[\"R\"]"))).isEmpty();
+    assertThat(
+            histories.listTitles(fact -> !fact.path("securityLabels").toString().equals("[\"R\"]")))
+        .isEmpty();
   }
 
   private static String addLabel(String record) {

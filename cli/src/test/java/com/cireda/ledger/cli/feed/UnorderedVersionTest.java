@@ -283,6 +283,26 @@ class UnorderedVersionTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"file time, 2, 1", "watermark, 2, 1", "none, 1, 0"})
+  void aDelimitedClaimIsDisputedOnTheSameEvidence(
+      String evidence, int expectedFactCount, int expectedItemCount) throws IOException {
+    feed.createSource("claims");
+    Path first = writeResult("csv", -100, true, "4.2");
+    if (evidence.equals("file time")) {
+      Files.setLastModifiedTime(first, FileTime.from(now.minusHours(106).toInstant()));
+    }
+    importFile(first);
+    if (evidence.equals("watermark")) {
+      feed.runCommand("import", "--watermark", now.minusHours(99).toInstant()).requireSuccess();
+    }
+
+    importResult("csv", -105, true, "6.8");
+
+    assertThat(feed.readFacts("@a")).hasSize(expectedFactCount);
+    assertThat(feed.readQuarantine()).hasSize(expectedItemCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"3, 2, 1", "1, 1, 0"})
   void aVersionIdThatContradictsTheUpdateTimesIsDisputed(
       int versionId, int expectedFactCount, int expectedItemCount) throws IOException {

@@ -1,8 +1,8 @@
 package com.cireda.ledger.engine.summary;
 
-import com.cireda.ledger.engine.EngineFeature;
 import static com.cireda.ledger.engine.summary.ChartKeys.appendText;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.rules.FactMeaning;
 import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.engine.summary.Placement.Role;
@@ -34,7 +34,7 @@ record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
   private static final Pattern NUMBER = Pattern.compile("\\d{1,4}");
   private static final Pattern CLAIM_PROCEDURE_ID =
       Pattern.compile("(.*\\^)?(Claim|ExplanationOfBenefit)/[^/]*/procedure/\\d+.*");
-private static final int POSITION_NUMBER_COUNT = 3;
+  private static final int POSITION_NUMBER_COUNT = 3;
 
   @Override
   public @Nullable Placement placeFact(Fact fact, long asOf) {
@@ -156,7 +156,8 @@ private static final int POSITION_NUMBER_COUNT = 3;
 
   /**
    * The parts of one report share their record id up to its last slash. Their sub-ids and line
-   * numbers follow it. The components of a FHIR Observation have their numbers after its whole id. */
+   * numbers follow it. The components of a FHIR Observation have their numbers after its whole id.
+   */
   @Override
   public long computePosition(Fact fact) {
     String recordId = fact.getRecordId();

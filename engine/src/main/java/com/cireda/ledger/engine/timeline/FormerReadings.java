@@ -24,7 +24,8 @@ public final class FormerReadings {
             .clearReissueRevision()
             .clearSystemTime()
             .clearFiling()
-            .clearGroupPrefix().clearSecurityLabels()
+            .clearGroupPrefix()
+            .clearSecurityLabels()
             .build();
     return Hashing.sha256().hashBytes(statement.toByteArray()).asLong();
   }

@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Finds the variants of one record that another variant repeats with further codings, details or security labels, or
- * with a fill's directions.
+ * Finds the variants of one record that another variant repeats with further codings, details or
+ * security labels, or with a fill's directions.
  */
 final class Recodings {
   /** Bounds the comparisons per fact. Further variants of one statement contradict each other. */
@@ -46,7 +46,8 @@ final class Recodings {
             .clearCode()
             .clearDisplay()
             .clearOtherCodings()
-            .clearDetails().clearSecurityLabels()
+            .clearDetails()
+            .clearSecurityLabels()
             .setDirections(hasOptionalDirections(fact, engineVersion) ? "" : fact.getDirections())
             .clearFormerReading()
             .build()
@@ -68,11 +69,14 @@ final class Recodings {
     int addedCodingCount = extended.getOtherCodingsCount() - original.getOtherCodingsCount();
     boolean hasSameDirections = extended.getDirections().equals(original.getDirections());
     boolean addsText =
-        (extended.getDetails().length() > original.getDetails().length() || extended.getSecurityLabelsCount() > original.getSecurityLabelsCount() || !hasSameDirections)
+        (extended.getDetails().length() > original.getDetails().length()
+                || extended.getSecurityLabelsCount() > original.getSecurityLabelsCount()
+                || !hasSameDirections)
             && extended.getDisplay().equals(original.getDisplay());
     return (addedCodingCount > 0 || (addedCodingCount == 0 && addsText))
         && (hasSameDirections || original.getDirections().isEmpty())
-        && extended.getSecurityLabelsList().containsAll(original.getSecurityLabelsList()) && collectCodes(extended).containsAll(collectCodes(original))
+        && extended.getSecurityLabelsList().containsAll(original.getSecurityLabelsList())
+        && collectCodes(extended).containsAll(collectCodes(original))
         && Splitter.on("; ")
             .splitToStream(original.getDetails())
             .allMatch(extended.getDetails()::contains);

@@ -100,7 +100,8 @@ public final class RecordHistory {
     revisions.add(fact);
     hasExtensions |=
         fact.getOtherCodingsCount() > 0
-            || !fact.getDetails().isEmpty() || fact.getSecurityLabelsCount() > 0
+            || !fact.getDetails().isEmpty()
+            || fact.getSecurityLabelsCount() > 0
             || Recodings.hasOptionalDirections(fact, engineVersion);
     if (contents != null && hasExtensions) {
       detectRecoding(fact);
@@ -230,8 +231,9 @@ public final class RecordHistory {
   }
 
   /** Whether two different facts of this record differ only in their details or security labels. */
- public boolean differsOnlyInDetails(Fact first, Fact second) {
-    return !(first.getDetails().equals(second.getDetails()) && first.getSecurityLabelsList().equals(second.getSecurityLabelsList()))
+  public boolean differsOnlyInDetails(Fact first, Fact second) {
+    return !(first.getDetails().equals(second.getDetails())
+            && first.getSecurityLabelsList().equals(second.getSecurityLabelsList()))
         && mergeVariants(List.of(first, second)).size() == 1;
   }
 
@@ -265,7 +267,12 @@ public final class RecordHistory {
   }
 
   private static Fact removeTexts(Fact fact) {
-    return normalizeContent(fact).clearFormerReading().clearDirections().clearDetails().clearSecurityLabels().build();
+    return normalizeContent(fact)
+        .clearFormerReading()
+        .clearDirections()
+        .clearDetails()
+        .clearSecurityLabels()
+        .build();
   }
 
   /** Whether another fact of the same revision replaces or withdraws {@code fact}. */

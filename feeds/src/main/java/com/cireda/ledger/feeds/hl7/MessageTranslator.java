@@ -75,6 +75,10 @@ final class MessageTranslator {
           .filter(segment -> segment.name().equals("MSH") || segment.name().equals("EVN"))
           .forEach(context::enterSegment);
       translateContent(segments, context, !types.isEmpty());
+      if (!translation.getObservations().isEmpty()) {
+        translation.setPartTypes(listMessageTypes(segments));
+        UtcMessages.findZoneError(segments).ifPresent(translation::addError);
+      }
       segments.stream()
           .filter(segment -> segment.name().equals("ZWM"))
           .forEach(segment -> translateWatermark(segment, segments.getFirst(), translation));

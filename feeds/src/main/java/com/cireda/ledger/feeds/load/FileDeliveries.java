@@ -132,12 +132,21 @@ final class FileDeliveries {
                 translation
                     .getObservations()
                     .replaceAll(fact -> {
-                      if (!mayDependOnArrival(file.format(), fact)) {
+                      if (!mayDependOnArrival(file.format(), fact)
+                          && !followsItsFile(fact, delivery)) {
                         return fact;
                       }
                       orderedPaths.add(file.path());
                       return fact.withDelivery(delivery);
                     })));
+  }
+
+  /** A claim has no order, in which {@link ModificationTime} could state that its time is wrong. */
+  private static boolean followsItsFile(Observation fact, Observation.Delivery delivery) {
+    return fact.order() == null
+        && fact.clock() != null
+        && delivery.writtenAt() != null
+        && fact.clock().second() > delivery.writtenAt().getEpochSecond();
   }
 
   private static boolean mayDependOnArrival(Format format, Observation fact) {

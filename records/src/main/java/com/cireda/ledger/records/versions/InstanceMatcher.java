@@ -221,12 +221,14 @@ public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     return first.matches()
         && second.matches()
         && mayBeEqual(label, otherLabel)
-        && IntStream.of(2, 3).anyMatch(group -> first.group(group) != null && second.group(group) != null);
+        && IntStream.of(2, 3)
+            .anyMatch(group -> first.group(group) != null && second.group(group) != null);
   }
 
   /** Returns the matcher of the row as if it did not name its test. */
   public InstanceMatcher ignoreNames() {
-    return new InstanceMatcher(row.toBuilder().setLabel(removeNames(row.getLabel())).build(), isRecurring);
+    return new InstanceMatcher(
+        row.toBuilder().setLabel(removeNames(row.getLabel())).build(), isRecurring);
   }
 
   private static String removeNames(String label) {

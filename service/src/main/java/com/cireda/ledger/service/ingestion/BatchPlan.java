@@ -262,7 +262,9 @@ final class BatchPlan {
     progress.setEndsPendingScope(
         snapshot.getSource(batch.sourceId()).getScope() == Source.Scope.PENDING
             && (progress.hasWatermark() || !batch.facts().isEmpty()));
-    if (progress.hasWatermark() || progress.getEndsPendingScope() || progress.getQuarantinedCount() > 0
+    if (progress.hasWatermark()
+        || progress.getEndsPendingScope()
+        || progress.getQuarantinedCount() > 0
         || progress.getResolvedIdsCount() > 0) {
       proposal.editCatalog().setProgress(progress);
     }

@@ -90,7 +90,8 @@ public final class EarlierReleases {
     return EarlierRows.hasSameInput(stored, row)
         || (mayHaveEarlierReader(stored)
             && (EarlierTexts.mayHaveSameInput(stored, row)
-                || (EarlierRows.hasEarlierRow(row) && EarlierTexts.mayHaveSameInput(stored, EarlierRows.getEarlierRow(row)))));
+                || (EarlierRows.hasEarlierRow(row)
+                    && EarlierTexts.mayHaveSameInput(stored, EarlierRows.getEarlierRow(row)))));
   }
 
   /** Whether a release whose readers differ from this one's may have sent the fact. */
@@ -254,12 +255,15 @@ public final class EarlierReleases {
       List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
     Set<RecordKey> rereadKeys =
         rows.stream()
-            .filter(row -> EarlierRows.hasEarlierRow(row) || (row.getFiling().hasEarlierReading() && mayHaveEarlierImporter.get()))
+            .filter(row ->
+                EarlierRows.hasEarlierRow(row)
+                    || (row.getFiling().hasEarlierReading() && mayHaveEarlierImporter.get()))
             .map(RecordKey::of)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     var readings = new HashMap<Fact, EarlierReading>();
     rows.stream()
-        .filter(row -> row.getFiling().getEarlierReading().hasValidFrom() || EarlierRows.hasEarlierRow(row))
+        .filter(row ->
+            row.getFiling().getEarlierReading().hasValidFrom() || EarlierRows.hasEarlierRow(row))
         .forEach(
             row -> readings.put(FactContents.getContent(row), row.getFiling().getEarlierReading()));
     List<RecordKey> keys =

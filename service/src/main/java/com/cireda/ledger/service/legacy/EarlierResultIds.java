@@ -1,16 +1,16 @@
 package com.cireda.ledger.service.legacy;
 
-import com.cireda.ledger.model.RecordHolders;
-import java.util.ArrayList;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Coding;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordEvent;
+import com.cireda.ledger.model.RecordHolders;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.RecordLimits;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.google.common.hash.Hashing;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,8 +43,8 @@ public final class EarlierResultIds {
       List<Fact> rows, EarlierReleases releases, RecordEntries entries, Proposal proposal) {
     List<Fact> retractions =
         rows.stream()
-            .filter(row ->
-                mayHaveEarlierId(row, releases) && !RecordLimits.isRefused(row, proposal))
+            .filter(
+                row -> mayHaveEarlierId(row, releases) && !RecordLimits.isRefused(row, proposal))
             .flatMap(row ->
                 row.getFiling().getEvent().getKind() == RecordEvent.Kind.MEASUREMENT
                     ? streamMeasurements(row, entries)
@@ -64,13 +64,17 @@ public final class EarlierResultIds {
   }
 
   /**
-   * Marks the records of the dated results that {@code rows} send again, which no undated row may replace.
-   * Returns the revisions that restore those that one has already replaced.
+   * Marks the records of the dated results that {@code rows} send again, which no undated row may
+   * replace. Returns the revisions that restore those that one has already replaced.
    */
-  public static List<Fact> keepDatedResults(List<Fact> rows, EarlierReleases releases, RecordEntries entries) {
+  public static List<Fact> keepDatedResults(
+      List<Fact> rows, EarlierReleases releases, RecordEntries entries) {
     var restored = new ArrayList<Fact>();
     for (Fact row : rows) {
-      if (FactContents.isActive(row) && mayHaveEarlierId(row, releases) && hasTimeInId(row) && entries.getStoredEntry(row.getRecordId()).getHoldersCount() > 0) {
+      if (FactContents.isActive(row)
+          && mayHaveEarlierId(row, releases)
+          && hasTimeInId(row)
+          && entries.getStoredEntry(row.getRecordId()).getHoldersCount() > 0) {
         RecordHolders entry = entries.getEntry(row.getRecordId());
         entries.putEntry(row.getRecordId(), entry.toBuilder().setHasStatedTime(true).build());
         long revision = computeRetractionRevision(row);
@@ -78,8 +82,13 @@ public final class EarlierResultIds {
         if (revision % ReusedNumbers.RANK_COUNT == 1
             && RecordEntries.findHighestRevision(entry).orElse(-1) == revision
             && entries.readRevisions(List.of(row.getRecordId())).stream()
-                .noneMatch(stored -> stored.getRevision() == revision && FactContents.isActive(stored))) {
-          restored.add(FactContents.removeFiling(row).toBuilder().setRevision(revision + 1).clearReissueRevision().build());
+                .noneMatch(
+                    stored -> stored.getRevision() == revision && FactContents.isActive(stored))) {
+          restored.add(
+              FactContents.removeFiling(row).toBuilder()
+                  .setRevision(revision + 1)
+                  .clearReissueRevision()
+                  .build());
         }
       }
     }
@@ -96,7 +105,8 @@ public final class EarlierResultIds {
   /** The id of an undated result now has a visit or a facility instead. */
   private static boolean hasTimeInId(Fact fact) {
     String prefix = "OBX/" + fact.getPatientId() + "/";
-    return fact.getRecordId().startsWith(prefix) && fact.getRecordId().substring(prefix.length()).matches("\\d{4}-.*");
+    return fact.getRecordId().startsWith(prefix)
+        && fact.getRecordId().substring(prefix.length()).matches("\\d{4}-.*");
   }
 
   /** Below its reissue revision, an undated final would count as a new report. */

@@ -4,7 +4,9 @@ import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Filing;
 import com.cireda.ledger.records.FactContents;
 
-/** Compares stored facts with the row that release 0.5.0 read, which a reader sends if it differs. */
+/**
+ * Compares stored facts with the row that release 0.5.0 read, which a reader sends if it differs.
+ */
 public final class EarlierRows {
   private EarlierRows() {}
 
@@ -12,10 +14,13 @@ public final class EarlierRows {
     return row.getFiling().getEarlierReading().hasRow();
   }
 
-  /** Returns the earlier row of {@code row}, with the ids and the namespace that it was filed under. */
+  /**
+   * Returns the earlier row of {@code row}, with the ids and the namespace that it was filed under.
+   */
   public static Fact getEarlierRow(Fact row) {
     Fact earlier = row.getFiling().getEarlierReading().getRow();
-    Filing.Builder filing = row.getFiling().toBuilder().setInherits(earlier.getFiling().getInherits());
+    Filing.Builder filing =
+        row.getFiling().toBuilder().setInherits(earlier.getFiling().getInherits());
     if (earlier.getFiling().hasEvent()) {
       filing.setEvent(earlier.getFiling().getEvent());
     }

@@ -97,7 +97,8 @@ public final class RecordConflicts {
 
   public static String formatItemId(Fact row) {
     return "record-"
-        + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().clearSecurityLabels().build().toByteArray());
+        + Hashing.sha256()
+            .hashBytes(row.toBuilder().clearFiling().clearSecurityLabels().build().toByteArray());
   }
 
   /** {@code cause} continues the sentence that starts with the record id of {@code row}. */

@@ -9,7 +9,6 @@ import com.cireda.ledger.model.Relation;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +70,6 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  
   void aSecondFillOfOneCounterAndDayKeepsTheFirst() {
     sendRows("pharmacy", createFill(1, 14), createFill(3, 1));
 
@@ -80,7 +78,6 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  
   void aLateFinalOutlastsTheCancellationOfADuplicateRequest() {
     sendRows(
         "lab",
@@ -96,7 +93,6 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  
   void aLaboratorysSerialPreliminaryValuesOfOneOrderTimeStay() {
     for (int hour : List.of(1, 30)) {
       Fact.Builder result = createResult(Role.PROVISIONAL, hour, hour).setValidFrom(getTime(hour));
@@ -109,7 +105,6 @@ class AmbiguousWithdrawalTest {
   }
 
   @Test
-  
   void aReplacementWhosePriorClaimHasNotArrivedKeepsAnotherWithItsIdentifier() {
     Fact.Builder other = createClaim(1, 40);
     other.getFilingBuilder().getRelationBuilder().addAliases("urn:prescriptions|7");
@@ -137,7 +132,8 @@ class AmbiguousWithdrawalTest {
             .setRecordId(ORDER_PREFIX + "2823-3/")
             .setGroupPrefix(ORDER_PREFIX)
             .setType(Fact.Type.LAB)
-            .setSystem("http://loinc.org").setCode("2823-3")
+            .setSystem("http://loinc.org")
+            .setCode("2823-3")
             .setValue(value)
             .setValidFrom(DRAW_TIME);
     return setReport(row, role == Role.PROVISIONAL ? 1 : 3, role, hour);

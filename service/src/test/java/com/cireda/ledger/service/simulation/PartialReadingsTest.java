@@ -16,7 +16,6 @@ import com.cireda.ledger.service.records.RecordLimits;
 import com.cireda.ledger.service.records.UnorderedRows;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.view.FactView;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.OptionalLong;
@@ -203,7 +202,6 @@ class PartialReadingsTest {
 
   /** The undated row repeats the visit's first weight, so it adds no measurement of its own. */
   @Test
-  
   void keepsADatedMeasurementThatEqualsAnUndatedOneOfItsTime() {
     String weight = " vital loinc:29463-7 %d value=80";
     Fact.Builder dated = createRow("OBX/patient/2026-03-02/W/" + weight.formatted(3));
@@ -231,7 +229,8 @@ class PartialReadingsTest {
   void restoresADatedMeasurementThatIsResentAfterAnEqualUndatedOne() {
     String weight = " vital loinc:29463-7 3 value=80";
     Fact.Builder dated = createRow("OBX/patient/2026-03-02/W/" + weight).setRevision(4);
-    Fact.Builder undated = createEvent("OBX/patient/PV1-1/W/" + weight, RecordEvent.Kind.MEASUREMENT);
+    Fact.Builder undated =
+        createEvent("OBX/patient/PV1-1/W/" + weight, RecordEvent.Kind.MEASUREMENT);
     sendRows(dated);
     upgradeEngine();
 
@@ -239,14 +238,18 @@ class PartialReadingsTest {
       sendRows(undated);
       sendRows(dated);
 
-      assertThat(listFacts()).map(Fact::getRecordId).containsExactlyInAnyOrder(dated.getRecordId(), undated.getRecordId());
+      assertThat(listFacts())
+          .map(Fact::getRecordId)
+          .containsExactlyInAnyOrder(dated.getRecordId(), undated.getRecordId());
     }
   }
 
   @Test
   void aRowReplacesExactlyWhatReleaseZeroFiveReadFromItsInput() {
     Fact.Builder result = createRow("OBX/1//K/ lab loinc:2823-3 1 value=7").setUnit("258813002");
-    Fact.Builder order = createEvent("RXE/1 medication_order rx:860975 9", RecordEvent.Kind.ORDER).setUnit("258813002");
+    Fact.Builder order =
+        createEvent("RXE/1 medication_order rx:860975 9", RecordEvent.Kind.ORDER)
+            .setUnit("258813002");
     Fact.Builder other = result.clone().setRecordId("OBX/2//K/");
     sendRows(result, order, other.clone().setUnit("mg/dL"));
 
@@ -259,7 +262,8 @@ class PartialReadingsTest {
 
       assertThat(listFacts())
           .map(fact -> fact.getRecordId() + " " + fact.getUnit())
-          .containsExactlyInAnyOrder("OBX/1//K/ mmol/L", "RXE/1 mmol/L", "OBX/2//K/ mmol/L", "OBX/2//K/ mg/dL");
+          .containsExactlyInAnyOrder(
+              "OBX/1//K/ mmol/L", "RXE/1 mmol/L", "OBX/2//K/ mmol/L", "OBX/2//K/ mg/dL");
     }
   }
 

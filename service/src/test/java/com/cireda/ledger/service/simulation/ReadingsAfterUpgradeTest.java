@@ -72,10 +72,16 @@ class ReadingsAfterUpgradeTest {
 
   @ParameterizedTest
   @CsvSource({"F1:70, 0", "F2:70, 1"})
-  void aResendRestoresAResultThatTheDeletionOfAnotherTimeWithdrew(String deleted, int expectedCount) {
+  void aResendRestoresAResultThatTheDeletionOfAnotherTimeWithdrew(
+      String deleted, int expectedCount) {
     scenario.enrollMember("a");
-    Fact.Builder deletion = createRow("lab", deleted, 1).toBuilder().setStatus(Fact.Status.RETRACTED);
-    deletion.setRevision(deletion.getRevision() + TIER + 2).getFilingBuilder().getInstanceBuilder().setRole(Role.CORRECTION);
+    Fact.Builder deletion =
+        createRow("lab", deleted, 1).toBuilder().setStatus(Fact.Status.RETRACTED);
+    deletion
+        .setRevision(deletion.getRevision() + TIER + 2)
+        .getFilingBuilder()
+        .getInstanceBuilder()
+        .setRole(Role.CORRECTION);
     List<Fact> rows = List.of(createRow("lab", "F1:70", 0), deletion.build());
     storeAsOneRecord("lab", rows);
     scenario.cluster.getLog().raiseEngineVersion(EngineFeature.LATEST_VERSION);
@@ -90,7 +96,8 @@ class ReadingsAfterUpgradeTest {
   }
 
   private Snapshot beginRead() {
-    return new Transactions(scenario.cluster.connectGateway(_ -> {}), null).beginRead(Principal.ROOT, OptionalLong.empty());
+    return new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+        .beginRead(Principal.ROOT, OptionalLong.empty());
   }
 
   private void storeAsOneRecord(String sourceId, List<Fact> rows) {
@@ -111,7 +118,10 @@ class ReadingsAfterUpgradeTest {
                       row.getFiling().getInstance().toBuilder()
                           .clearGroupTime()
                           .setPatientId("a")
-                          .setContentDigest(FactContents.isActive(row) ? FactContents.hashEssentials(row).asInt() : 0)
+                          .setContentDigest(
+                              FactContents.isActive(row)
+                                  ? FactContents.hashEssentials(row).asInt()
+                                  : 0)
                           .setSentAt(row.getFiling().getOrder().getSentAt())));
               entries.putEntry(RECORD_ID, entry.build());
               entries.proposeChanges();

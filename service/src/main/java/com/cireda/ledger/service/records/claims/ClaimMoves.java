@@ -92,7 +92,11 @@ public final class ClaimMoves {
           isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, markedFilings) : known;
       RecordHolders updated = trackRow(before, restoreStart(row, before, zones), withdrawals);
       if (known.getHasFutureVersion()) {
-        updated = updated.toBuilder().setHasFutureVersion(true).build();
+        updated =
+            updated.toBuilder()
+                .setHasFutureVersion(true)
+                .setMisdatedRevision(known.getMisdatedRevision())
+                .build();
       }
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
@@ -341,6 +345,17 @@ public final class ClaimMoves {
   public static void markFutureVersion(Fact row, RecordEntries entries) {
     String key = formatKey(row);
     entries.putEntry(key, entries.getEntry(key).toBuilder().setHasFutureVersion(true).build());
+  }
+
+  /** As {@link #markFutureVersion}, for a row that is dated after its file was written. */
+  public static void markMisdatedVersion(Fact row, RecordEntries entries) {
+    String key = formatKey(row);
+    entries.putEntry(
+        key,
+        entries.getEntry(key).toBuilder()
+            .setHasFutureVersion(true)
+            .setMisdatedRevision(row.getRevision())
+            .build());
   }
 
   static String getClaimId(Fact row) {

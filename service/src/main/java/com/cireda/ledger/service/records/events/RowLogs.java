@@ -1,7 +1,5 @@
 package com.cireda.ledger.service.records.events;
 
-import com.cireda.ledger.records.FactContents;
-import com.cireda.ledger.service.legacy.EarlierRows;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Delivery;
@@ -12,12 +10,14 @@ import com.cireda.ledger.model.RecordEvent;
 import com.cireda.ledger.model.RecordHolders;
 import com.cireda.ledger.model.SentRow;
 import com.cireda.ledger.records.Dispute;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.Reading;
 import com.cireda.ledger.records.Reduction;
 import com.cireda.ledger.records.ReductionContext;
 import com.cireda.ledger.records.RowCompactor;
 import com.cireda.ledger.records.SentRows;
 import com.cireda.ledger.service.identity.MergedIds;
+import com.cireda.ledger.service.legacy.EarlierRows;
 import com.cireda.ledger.service.legacy.EarlierTexts;
 import com.cireda.ledger.service.legacy.RecordSeeds;
 import com.cireda.ledger.service.records.RecordConflicts;
@@ -330,10 +330,17 @@ public final class RowLogs {
       log.getRows().replacePartialReading(sent, context.zone(), EarlierTexts::mayHaveSameEvent);
     }
     if (EarlierRows.hasEarlierRow(row)) {
-      Fact earlier = FactContents.removeSecurityLabels(createSentRow(EarlierRows.getEarlierRow(row)).getFact());
-      log.getRows().replacePartialReading(sent, context.zone(),
-          (stored, _) -> FactContents.removeSecurityLabels(stored).equals(earlier)
-              || (mayHaveEarlierImporter && EarlierTexts.mayHaveSameEvent(stored, earlier)));
+      Fact earlier =
+          FactContents.removeSecurityLabels(
+              createSentRow(EarlierRows.getEarlierRow(row)).getFact());
+      log.getRows()
+          .replacePartialReading(
+              sent,
+              context.zone(),
+              (stored, _) ->
+                  FactContents.removeSecurityLabels(stored).equals(earlier)
+                      || (mayHaveEarlierImporter
+                          && EarlierTexts.mayHaveSameEvent(stored, earlier)));
     }
   }
 

@@ -1,8 +1,8 @@
 package com.cireda.ledger.service.records.filing;
 
+import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.FactContents;
-import com.cireda.ledger.engine.timeline.RecordKey;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
@@ -20,14 +20,17 @@ final class AddedLabels {
 
   /** Selects the labelled {@code rows}, which must have their final record ids. */
   static List<Fact> selectLabelled(List<Fact> rows) {
-    return rows.stream().filter(row -> row.getSecurityLabelsCount() > 0 && FactContents.isActive(row)).toList();
+    return rows.stream()
+        .filter(row -> row.getSecurityLabelsCount() > 0 && FactContents.isActive(row))
+        .toList();
   }
 
   /**
    * Returns {@code facts}, the result of filing, with the labels of the {@code labelled} rows that
    * have their content, and with a labelled copy of each such record's highest stored revision.
    */
-  static List<Fact> completeFacts(List<Fact> labelled, List<Fact> facts, UnaryOperator<List<Fact>> readRevisions) {
+  static List<Fact> completeFacts(
+      List<Fact> labelled, List<Fact> facts, UnaryOperator<List<Fact>> readRevisions) {
     if (labelled.isEmpty()) {
       return facts;
     }
@@ -55,7 +58,8 @@ final class AddedLabels {
     return FactContents.addSecurityLabels(
         fact,
         rowsByContent.get(FactContents.getContent(fact)).stream()
-            .filter(row -> !row.getFiling().getOrder().getDated() || row.getRevision() >= fact.getRevision())
+            .filter(row ->
+                !row.getFiling().getOrder().getDated() || row.getRevision() >= fact.getRevision())
             .flatMap(row -> row.getSecurityLabelsList().stream())
             .toList());
   }

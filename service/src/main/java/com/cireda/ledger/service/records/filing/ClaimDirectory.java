@@ -1,6 +1,5 @@
 package com.cireda.ledger.service.records.filing;
 
-import com.cireda.ledger.service.records.versions.OmittedComponents;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.FactContents;
@@ -14,6 +13,7 @@ import com.cireda.ledger.service.records.relations.LineVersions;
 import com.cireda.ledger.service.records.relations.UnmatchedChanges;
 import com.cireda.ledger.service.records.versions.FutureVersions;
 import com.cireda.ledger.service.records.versions.GroupVersions;
+import com.cireda.ledger.service.records.versions.OmittedComponents;
 import com.cireda.ledger.service.records.versions.RecordVersions;
 import com.cireda.ledger.service.records.versions.ResentRows;
 import com.cireda.ledger.service.records.versions.RevisionTies;
@@ -59,7 +59,7 @@ public final class ClaimDirectory {
             .addRetractions(rows);
     facts = zoneChanges.compareWithStored(zoneChanges.alignRows(facts), proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
- OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ true);
+    OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ true);
     facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts =
         new LineVersions(snapshot, entries, proposal).compareVersions(facts, ClaimMoves::formatKey);
@@ -77,7 +77,11 @@ public final class ClaimDirectory {
     entries.proposeChanges();
     return AddedLabels.completeFacts(
         AddedLabels.selectLabelled(rows.stream().filter(Fact::hasFiling).toList()),
-        releases.replaceVariants( facts, Stream.concat(facts.stream().map(FactContents::removeFiling), withdrawals.stream()) .toList(), entries::readRecords),
+        releases.replaceVariants(
+            facts,
+            Stream.concat(facts.stream().map(FactContents::removeFiling), withdrawals.stream())
+                .toList(),
+            entries::readRecords),
         repeated -> entries.readRecords(repeated.stream().map(RecordKey::of).distinct().toList()));
   }
 }

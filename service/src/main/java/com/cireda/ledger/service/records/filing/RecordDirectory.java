@@ -75,7 +75,8 @@ public final class RecordDirectory {
     List<Fact> events = List.of();
     List<Fact> unqualified = List.of();
     List<Fact> labelled = List.of();
- List<Fact> versions; if (hasFiling) {
+    List<Fact> versions;
+    if (hasFiling) {
       unqualified =
           releases.adoptRecordIds(
               releases.convertEarlierRevisions(EncodedEvents.addEvents(rows)), entries);
@@ -84,16 +85,24 @@ public final class RecordDirectory {
       events = facts.stream().filter(row -> row.getFiling().hasEvent()).toList();
       versions = facts.stream().filter(row -> !row.getFiling().hasEvent()).toList();
       versions = zoneChanges.alignRows(releases.withdrawUnqualified(versions, entries));
-      versions = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(versions);
+      versions =
+          new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(versions);
       labelled = AddedLabels.selectLabelled(versions);
-      versions = new ArrayList<>(orderRows(snapshot, versions, entries, releases, zoneChanges, proposal));
+      versions =
+          new ArrayList<>(orderRows(snapshot, versions, entries, releases, zoneChanges, proposal));
       versions.addAll(OmittedComponents.listRetractions(versions, entries));
- versions.addAll(EarlierResultIds.keepDatedResults(versions, releases, entries));
+      versions.addAll(EarlierResultIds.keepDatedResults(versions, releases, entries));
     } else {
       versions = zoneChanges.compareWithStored(rows, proposal);
     }
-    var result = new ArrayList<>(AddedLabels.completeFacts(labelled, trackVersions(snapshot, versions, entries, releases, proposal),
- repeated -> entries.readRevisions(repeated.stream().map(Fact::getRecordId).distinct().toList())));
+    var result =
+        new ArrayList<>(
+            AddedLabels.completeFacts(
+                labelled,
+                trackVersions(snapshot, versions, entries, releases, proposal),
+                repeated ->
+                    entries.readRevisions(
+                        repeated.stream().map(Fact::getRecordId).distinct().toList())));
     if (!events.isEmpty()) {
       result.addAll(RowLogs.addRows(snapshot, events, entries, proposal));
     }
@@ -163,7 +172,7 @@ public final class RecordDirectory {
   }
 
   /** Completes the revisions of {@code rows}, which have their final record ids. */
- private static List<Fact> orderRows(
+  private static List<Fact> orderRows(
       Snapshot snapshot,
       List<Fact> rows,
       RecordEntries entries,
@@ -172,7 +181,7 @@ public final class RecordDirectory {
       Proposal proposal) {
     List<Fact> facts = zoneChanges.compareWithStored(rows, proposal);
     new UnmatchedChanges(facts, entries, proposal).disputeRecords();
- OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ false);
+    OmittedComponents.disputeComponents(facts, entries, proposal, /* isClaimsSource= */ false);
     facts = new ResentRows(snapshot, entries, releases, proposal).markRows(facts);
     facts = new LineVersions(snapshot, entries, proposal).compareVersions(facts, Fact::getRecordId);
     facts = ResentRows.removeMarked(facts);

@@ -51,7 +51,7 @@ public final class ClaimReplacements {
   private final Proposal proposal;
   private final EarlierWithdrawals earlierWithdrawals;
   private final List<Fact> result = new ArrayList<>();
- private final ReplacedClaims replaced;
+  private final ReplacedClaims replaced;
 
   public ClaimReplacements(
       Snapshot snapshot,
@@ -64,7 +64,7 @@ public final class ClaimReplacements {
     this.sourceId = sourceId;
     this.entries = entries;
     this.proposal = proposal;
- replaced = new ReplacedClaims(sourceId, entries, result);
+    replaced = new ReplacedClaims(sourceId, entries, result);
   }
 
   /** Returns {@code rows} with the retractions of the claims and lines that they replace. */
@@ -74,8 +74,11 @@ public final class ClaimReplacements {
             .filter(ClaimReplacements::startsVersion)
             .map(row -> row.getFiling().getRelation())
             .flatMap(relation ->
-                Stream.concat(listAliases(relation).stream(),
-                    Stream.concat(relation.getReplacesList().stream(), relation.getKeepsList().stream()).flatMap(alias -> Stream.of(alias, KEPT_PREFIX + alias))))
+                Stream.concat(
+                    listAliases(relation).stream(),
+                    Stream.concat(
+                            relation.getReplacesList().stream(), relation.getKeepsList().stream())
+                        .flatMap(alias -> Stream.of(alias, KEPT_PREFIX + alias))))
             .map(KEY_PREFIX::concat)
             .toList();
     if (keys.isEmpty()) {
@@ -119,8 +122,10 @@ public final class ClaimReplacements {
       }
     }
     for (String alias : relation.getReplacesList()) {
-      ClaimAlias.Builder stated = use.toBuilder().setReplacementRevision(relation.getReplacementRevision());
-      ClaimAlias replacement = (relation.hasTime() ? stated.setTime(relation.getTime()) : stated).build();
+      ClaimAlias.Builder stated =
+          use.toBuilder().setReplacementRevision(relation.getReplacementRevision());
+      ClaimAlias replacement =
+          (relation.hasTime() ? stated.setTime(relation.getTime()) : stated).build();
       putUse(alias, replacement);
       List<ClaimAlias> claims = listClaims(alias, replacement);
       claims.forEach(claim -> replaceClaim(alias, replacement, claim));
@@ -131,8 +136,11 @@ public final class ClaimReplacements {
     for (String prefix : relation.getKeepsList()) {
       putUse(KEPT_PREFIX + prefix, use);
       for (ClaimAlias replacement : listUses(prefix)) {
-        if (isReplacement(replacement) && isSameClaim(replacement, use) && isRevoked(prefix, replacement)) {
-          listClaims(prefix, replacement).forEach(claim -> replaceClaim(prefix, replacement, claim));
+        if (isReplacement(replacement)
+            && isSameClaim(replacement, use)
+            && isRevoked(prefix, replacement)) {
+          listClaims(prefix, replacement)
+              .forEach(claim -> replaceClaim(prefix, replacement, claim));
         }
       }
       for (String storedPrefix : RelatedIds.listStoredForms(use.getNamespace(), prefix)) {
@@ -149,7 +157,8 @@ public final class ClaimReplacements {
             .forEach(replacement -> {
               // An identifier that this claim shares puts the retraction of the others in doubt.
               List<ClaimAlias> claims = listClaims(alias, replacement);
-              (isSharedIdentifier(alias, use, claims) ? claims : List.of(use)).forEach(claim -> replaceClaim(alias, replacement, claim));
+              (isSharedIdentifier(alias, use, claims) ? claims : List.of(use))
+                  .forEach(claim -> replaceClaim(alias, replacement, claim));
             });
       }
     }
@@ -200,11 +209,16 @@ public final class ClaimReplacements {
                 Mark.CHANGE,
                 isOnlyClaim ? Content.MATCHING : Content.UNSTATED,
                 compareVersions(alias, replacement, claim)));
-    if (decision == Decision.DISPUTE) { disputeClaim(replacement, claim); }
-    else if (decision == Decision.WITHDRAW && mayBeKept(alias, replacement, claim, claims)) {
+    if (decision == Decision.DISPUTE) {
+      disputeClaim(replacement, claim);
+    } else if (decision == Decision.WITHDRAW && mayBeKept(alias, replacement, claim, claims)) {
       // Another replacement may withdraw the claim beyond doubt.
-      if (listUses(alias).stream().noneMatch(other -> isReplacement(other) && !isSameClaim(other, replacement) && !isSameClaim(other, claim)
-          && !mayBeKept(alias, other, claim, claims))) {
+      if (listUses(alias).stream()
+          .noneMatch(other ->
+              isReplacement(other)
+                  && !isSameClaim(other, replacement)
+                  && !isSameClaim(other, claim)
+                  && !mayBeKept(alias, other, claim, claims))) {
         replaced.restoreLines(alias, claim, replacement);
         disputeClaim(replacement, claim);
       }
@@ -228,17 +242,21 @@ public final class ClaimReplacements {
   }
 
   /** Whether {@code replacement} was taken back, or may mean another claim with the identifier. */
-  private boolean mayBeKept(String alias, ClaimAlias replacement, ClaimAlias claim, List<ClaimAlias> claims) {
+  private boolean mayBeKept(
+      String alias, ClaimAlias replacement, ClaimAlias claim, List<ClaimAlias> claims) {
     return isRevoked(alias, replacement)
         || isSharedIdentifier(alias, claim, claims)
-        || (alias.contains("|") && replacement.hasTime() && replaced.hasOtherDate(claim, replacement.getTime()));
+        || (alias.contains("|")
+            && replacement.hasTime()
+            && replaced.hasOtherDate(claim, replacement.getTime()));
   }
 
   /** Whether a later version of {@code replacement} was rejected or entered in error. */
   private boolean isRevoked(String alias, ClaimAlias replacement) {
     entries.loadEntries(List.of(KEY_PREFIX + KEPT_PREFIX + alias));
     return listUses(KEPT_PREFIX + alias).stream()
-        .anyMatch(use -> isSameClaim(use, replacement) && use.getRevision() > replacement.getRevision());
+        .anyMatch(
+            use -> isSameClaim(use, replacement) && use.getRevision() > replacement.getRevision());
   }
 
   /**

@@ -1,15 +1,15 @@
 package com.cireda.ledger.service.records.relations;
 
-import com.cireda.ledger.model.Fact;
-import com.cireda.ledger.model.ClaimAlias;
-import com.cireda.ledger.records.FactContents;
-import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.engine.timeline.RecordHistory;
+import com.cireda.ledger.engine.timeline.RecordKey;
+import com.cireda.ledger.model.ClaimAlias;
+import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.UnorderedRows;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +40,8 @@ final class ReplacedClaims {
   boolean hasOtherDate(ClaimAlias claim, long time) {
     List<Fact> lines = listRevisions(claim).stream().filter(FactContents::isActive).toList();
     return !lines.isEmpty()
-        && lines.stream().allMatch(line -> Math.abs(line.getValidFrom() - time) > MAX_DATE_CORRECTION_MICROS);
+        && lines.stream()
+            .allMatch(line -> Math.abs(line.getValidFrom() - time) > MAX_DATE_CORRECTION_MICROS);
   }
 
   /**
@@ -59,16 +60,26 @@ final class ReplacedClaims {
       return;
     }
     long ownRevision =
-        prefixes.stream().mapToLong(Fact::getRevision).filter(other -> other <= claim.getRevision()).max().orElse(-1);
+        prefixes.stream()
+            .mapToLong(Fact::getRevision)
+            .filter(other -> other <= claim.getRevision())
+            .max()
+            .orElse(-1);
     for (Collection<Fact> line :
-        Multimaps.index(Iterables.filter(revisions, fact -> !fact.getPrefix()), Fact::getRecordId).asMap().values()) {
+        Multimaps.index(Iterables.filter(revisions, fact -> !fact.getPrefix()), Fact::getRecordId)
+            .asMap()
+            .values()) {
       long latest = line.stream().mapToLong(Fact::getRevision).max().orElseThrow();
-      if (ownRevision <= latest && latest < revision && line.stream().noneMatch(RecordHistory::isResolution)) {
+      if (ownRevision <= latest
+          && latest < revision
+          && line.stream().noneMatch(RecordHistory::isResolution)) {
         for (Fact fact : line) {
-  if (fact.getRevision() == latest && FactContents.isActive(fact)) {
-    batch.add(UnorderedRows.createReading(fact.toBuilder().clearSystemTime().clearFormerReading().build(), revision));
-  }
-}
+          if (fact.getRevision() == latest && FactContents.isActive(fact)) {
+            batch.add(
+                UnorderedRows.createReading(
+                    fact.toBuilder().clearSystemTime().clearFormerReading().build(), revision));
+          }
+        }
       }
     }
   }
@@ -78,11 +89,15 @@ final class ReplacedClaims {
     for (String prefix : RelatedIds.listStoredForms(claim.getNamespace(), claim.getPrefix())) {
       revisions.addAll(entries.readPrefix(new RecordKey(sourceId, claim.getPatientId(), prefix)));
     }
-    batch.subList(indexedCount, batch.size()).forEach(row -> batchByPatientId.put(row.getPatientId(), row));
+    batch
+        .subList(indexedCount, batch.size())
+        .forEach(row -> batchByPatientId.put(row.getPatientId(), row));
     indexedCount = batch.size();
     List<Fact> rows = batchByPatientId.get(claim.getPatientId());
     entries.countComparedRevisions(rows.size());
-    rows.stream().filter(row -> row.getRecordId().startsWith(claim.getPrefix())).forEach(revisions::add);
+    rows.stream()
+        .filter(row -> row.getRecordId().startsWith(claim.getPrefix()))
+        .forEach(revisions::add);
     return revisions;
   }
 }

@@ -8,6 +8,7 @@ import com.cireda.ledger.model.LatestVersion;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.RecordHolders;
 import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.Source;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.UnorderedRows;
@@ -83,6 +84,9 @@ public final class FutureVersions {
     candidates.stream()
         .filter(row -> arrivedEarly(row, row))
         .forEach(row -> ClaimMoves.markFutureVersion(row, entries));
+    candidates.stream()
+        .filter(FutureVersions::followsItsFile)
+        .forEach(row -> ClaimMoves.markMisdatedVersion(row, entries));
     if (outranked.isEmpty() && candidates.stream().noneMatch(row -> arrivedEarly(row, row))) {
       return rows;
     }
@@ -166,6 +170,7 @@ public final class FutureVersions {
           && ((isFuture(latest, row) && !isFuture(row, row))
               || wasSentEarly(latest, row)
               || isWithinClockSkew(latest, row)
+              || hasMisdatedClaim(row, latest)
               || (isClaimAdjustment(row)
                   && precedesOriginal(row, latest.getRevision(), () -> versions)));
     }
@@ -187,6 +192,36 @@ public final class FutureVersions {
             .filter(version -> !version.hasDerivation())
             .allMatch(version ->
                 FactContents.isActive(version) && version.getRevision() > row.getRevision());
+  }
+
+  /**
+   * Reads, for a delimited claim, the evidence of a wrong time that {@link RecordVersions} reads in
+   * an order: {@code latest} is dated after its file, or the correction {@code row} cannot be late.
+   */
+  private boolean hasMisdatedClaim(Fact row, Fact latest) {
+    Source source = snapshot.getSource(row.getSourceId());
+    if (source.getKind() != Source.Kind.CLAIMS
+        || row.getFiling().hasOrder()
+        || row.getFiling().hasEvent()
+        || followsItsFile(row)) {
+      return false;
+    }
+    double time = computeTimeMicros(row, row);
+    double lead = computeTimeMicros(latest, row) - time;
+    entries.loadEntries(List.of(ClaimMoves.formatKey(row)));
+    return entries.getEntry(ClaimMoves.formatKey(row)).getMisdatedRevision() == latest.getRevision()
+        || (isClaimAdjustment(row)
+            && source.hasWatermark()
+            && time <= source.getWatermark()
+            && lead > 0
+            && lead <= RecordVersions.MAX_ZONE_ERROR_MICROS);
+  }
+
+  private static boolean followsItsFile(Fact row) {
+    long writtenAt = row.getFiling().getDelivery().getWrittenAt();
+    return !row.getFiling().hasOrder()
+        && writtenAt != 0
+        && isWrongLead(computeTimeMicros(row, row) - writtenAt);
   }
 
   /** Such a row has no {@code order}, so {@link RecordVersions} does not compare it. */

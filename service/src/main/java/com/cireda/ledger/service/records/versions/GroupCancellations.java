@@ -1,12 +1,11 @@
 package com.cireda.ledger.service.records.versions;
 
-import com.cireda.ledger.service.records.UnorderedRows;
-import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordHolders;
 import com.cireda.ledger.model.RecordInstance;
 import com.cireda.ledger.model.RecordInstance.Role;
+import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.WithdrawalPolicy.Decision;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.records.versions.WithdrawalMatcher;
@@ -14,6 +13,7 @@ import com.cireda.ledger.service.legacy.EarlierWithdrawals;
 import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.RecordLimits;
+import com.cireda.ledger.service.records.UnorderedRows;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -115,11 +115,18 @@ final class GroupCancellations {
             record,
             () -> hasTarget(cancellation, readGroup(cancellation)));
       } else if (isOutrankedFinal(row, cancellation)
-          && decideRecord(cancellation, createMatcher(cancellation), baseId, selectReports(record),
-              () -> hasTarget(cancellation, readGroup(cancellation))) != Decision.WITHDRAW) {
+          && decideRecord(
+                  cancellation,
+                  createMatcher(cancellation),
+                  baseId,
+                  selectReports(record),
+                  () -> hasTarget(cancellation, readGroup(cancellation)))
+              != Decision.WITHDRAW) {
         // It withdrew a pending result, but would not have withdrawn this final.
         UnorderedRows.disputeOrder(row, List.of(cancellation), proposal).ifPresent(readingFiler);
-      } } }
+      }
+    }
+  }
 
   private static boolean isOutrankedFinal(Fact row, Fact cancellation) {
     return FactContents.isActive(row)

@@ -1,15 +1,15 @@
 package com.cireda.ledger.service.records.versions;
 
-import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.engine.storage.Keys;
-import com.cireda.ledger.service.records.RecordConflicts;
-import com.google.common.collect.ArrayListMultimap;
 import com.cireda.ledger.engine.timeline.RecordKey;
-import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.LatestVersion;
 import com.cireda.ledger.model.RecordHolders;
+import com.cireda.ledger.records.FactContents;
+import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
+import com.cireda.ledger.service.transaction.Proposal;
+import com.google.common.collect.ArrayListMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -72,9 +72,14 @@ public final class OmittedComponents {
    * Disputes the effective components that a version among {@code rows} lacks, unless their times
    * order the two and the directory can retract them.
    */
-  public static void disputeComponents(List<Fact> rows, RecordEntries entries, Proposal proposal, boolean isClaimsSource) {
+  public static void disputeComponents(
+      List<Fact> rows, RecordEntries entries, Proposal proposal, boolean isClaimsSource) {
     if (isClaimsSource) {
-      entries.loadEntries(rows.stream().filter(OmittedComponents::isResult).map(row -> RecordEntries.formatClaimEntryId(RecordKey.of(row))).toList());
+      entries.loadEntries(
+          rows.stream()
+              .filter(OmittedComponents::isResult)
+              .map(row -> RecordEntries.formatClaimEntryId(RecordKey.of(row)))
+              .toList());
     }
     var componentsByResult = ArrayListMultimap.<RecordKey, Fact>create();
     var retractedPrefixes = new HashSet<String>();
@@ -83,14 +88,18 @@ public final class OmittedComponents {
       if (row.getPrefix()) {
         retractedPrefixes.add(row.getRecordId());
       }
-      if (!FactContents.isActive(row) || !isResult(row) || (!isClaimsSource && isDatedResult(row))) {
+      if (!FactContents.isActive(row)
+          || !isResult(row)
+          || (!isClaimsSource && isDatedResult(row))) {
         continue;
       }
       String prefix = row.getRecordId() + '#';
       var statedIds = new HashSet<String>();
       List<Fact> earlier = componentsByResult.get(RecordKey.of(row));
       var candidates = new ArrayList<>(earlier);
-      for (int next = index + 1; next < rows.size() && rows.get(next).getGroupPrefix().equals(prefix); next++) {
+      for (int next = index + 1;
+          next < rows.size() && rows.get(next).getGroupPrefix().equals(prefix);
+          next++) {
         statedIds.add(rows.get(next).getRecordId());
         earlier.add(rows.get(next));
       }
@@ -99,7 +108,8 @@ public final class OmittedComponents {
         continue;
       }
       if (hasStoredVersion(row, entries, isClaimsSource)) {
-        candidates.addAll(entries.readPrefix(new RecordKey(row.getSourceId(), row.getPatientId(), prefix)));
+        candidates.addAll(
+            entries.readPrefix(new RecordKey(row.getSourceId(), row.getPatientId(), prefix)));
       }
       candidates.removeIf(component ->
           !FactContents.isActive(component)
@@ -112,7 +122,8 @@ public final class OmittedComponents {
   }
 
   private static boolean hasStoredVersion(Fact row, RecordEntries entries, boolean isClaimsSource) {
-    String entryId = isClaimsSource ? RecordEntries.formatClaimEntryId(RecordKey.of(row)) : row.getRecordId();
+    String entryId =
+        isClaimsSource ? RecordEntries.formatClaimEntryId(RecordKey.of(row)) : row.getRecordId();
     if (isClaimsSource || !entries.getStoredEntry(entryId).hasLatest()) {
       return entries.getStoredEntry(entryId).hasLatest();
     }
@@ -121,7 +132,8 @@ public final class OmittedComponents {
   }
 
   private static void proposeDispute(Fact row, List<Fact> components, Proposal proposal) {
-    List<String> recordIds = components.stream().map(Fact::getRecordId).distinct().sorted().toList();
+    List<String> recordIds =
+        components.stream().map(Fact::getRecordId).distinct().sorted().toList();
     RecordConflicts.proposeItem(
         RecordConflicts.createDispute(
                 "components-" + Keys.computeDigest(row.getPatientId() + '\0' + recordIds),
@@ -129,7 +141,8 @@ public final class OmittedComponents {
                 List.of(),
                 recordIds,
                 "has components that another of its versions lacks, and they stay effective. Send the current version with meta.lastUpdated and a versionId, or keep or withdraw them")
-            .setDisputedRevision(components.stream().mapToLong(Fact::getRevision).max().orElseThrow())
+            .setDisputedRevision(
+                components.stream().mapToLong(Fact::getRevision).max().orElseThrow())
             .build(),
         row,
         proposal);
@@ -140,11 +153,12 @@ public final class OmittedComponents {
   }
 
   /** A posted resource has an instance, and its id need not be its own. */
- private static boolean isResult(Fact row) {
+  private static boolean isResult(Fact row) {
     return row.getFiling().hasEarlierReading()
         && !row.getFiling().hasInstance()
         && row.getFiling().hasOrder()
-        && row.getRecordId().contains("Observation/") && RESULT_ID.matcher(row.getRecordId()).matches();
+        && row.getRecordId().contains("Observation/")
+        && RESULT_ID.matcher(row.getRecordId()).matches();
   }
 
   /** The revision of a renumbered version may be above that of its own components. */

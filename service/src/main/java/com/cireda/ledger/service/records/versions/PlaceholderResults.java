@@ -1,6 +1,5 @@
 package com.cireda.ledger.service.records.versions;
 
-import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordInstance;
@@ -8,6 +7,7 @@ import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.RecordLimits;
+import com.cireda.ledger.service.transaction.Proposal;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -63,12 +63,18 @@ final class PlaceholderResults {
     var recordIds = new TreeSet<String>();
     for (String otherId : relatedIds) {
       List<RecordInstance> others = listReports(otherId, row);
-      if (otherId.equals(baseId) || others.isEmpty()
-          || !others.stream().allMatch(other -> InstanceMatcher.mayBeEqual(other.getLabel(), stated.getLabel()))) {
+      if (otherId.equals(baseId)
+          || others.isEmpty()
+          || !others.stream()
+              .allMatch(other -> InstanceMatcher.mayBeEqual(other.getLabel(), stated.getLabel()))) {
         continue;
       }
-      if (reports.isEmpty() && others.stream().anyMatch(other -> InstanceMatcher.hasSameName(other.getLabel(), stated.getLabel()))) {
-        Fact.Builder moved = row.toBuilder().setRecordId(otherId + row.getRecordId().substring(baseId.length()));
+      if (reports.isEmpty()
+          && others.stream()
+              .anyMatch(
+                  other -> InstanceMatcher.hasSameName(other.getLabel(), stated.getLabel()))) {
+        Fact.Builder moved =
+            row.toBuilder().setRecordId(otherId + row.getRecordId().substring(baseId.length()));
         moved.getFilingBuilder().getInstanceBuilder().setBaseId(otherId);
         return moved.build();
       }
@@ -82,7 +88,9 @@ final class PlaceholderResults {
       recordIds.add(row.getRecordId());
       RecordConflicts.proposeItem(
           RecordConflicts.createDispute(
-                  "placeholder-" + Keys.computeDigest(row.getPatientId() + '\0' + stated.getTime() + recordIds),
+                  "placeholder-"
+                      + Keys.computeDigest(
+                          row.getPatientId() + '\0' + stated.getTime() + recordIds),
                   row,
                   List.of(),
                   recordIds.stream().limit(RecordLimits.MAX_REPORT_COUNT).toList(),
@@ -99,7 +107,8 @@ final class PlaceholderResults {
     List<RecordInstance> instances = entries.getEntry(baseId).getInstancesList();
     entries.countComparedRevisions(instances.size() + 1);
     var matcher = new InstanceMatcher(row.getFiling().getInstance(), false);
-    return InstanceMatcher.select(instances, known -> directory.isOwn(known, row) && matcher.hasSameTime(known));
+    return InstanceMatcher.select(
+        instances, known -> directory.isOwn(known, row) && matcher.hasSameTime(known));
   }
 
   private void indexId(String recordId) {

@@ -56,8 +56,8 @@ public final class RecordInstances {
   private final Snapshot snapshot;
 
   private final GroupCancellations cancellations;
- private final PlaceholderResults placeholders;
- private final EarlierWithdrawals earlierWithdrawals;
+  private final PlaceholderResults placeholders;
+  private final EarlierWithdrawals earlierWithdrawals;
 
   /** The records that a row reached under another id of its member. */
   private final Set<String> joinedIds = new LinkedHashSet<>();
@@ -71,15 +71,11 @@ public final class RecordInstances {
     this.proposal = proposal;
     directory = new InstanceDirectory(snapshot, entries, releases);
     equalDraws = new EqualDraws(entries, proposal, result);
- placeholders = new PlaceholderResults(entries, directory, proposal);
- earlierWithdrawals = new EarlierWithdrawals(releases, entries, proposal);
+    placeholders = new PlaceholderResults(entries, directory, proposal);
+    earlierWithdrawals = new EarlierWithdrawals(releases, entries, proposal);
     cancellations =
         new GroupCancellations(
-            entries,
-            directory,
-            proposal,
-            this::fileRetraction, earlierWithdrawals,
-            result::add);
+            entries, directory, proposal, this::fileRetraction, earlierWithdrawals, result::add);
   }
 
   /** The entries of {@code rows} must be loaded, and those of the result will be. */
@@ -106,8 +102,10 @@ public final class RecordInstances {
       } else if (row.getPrefix()) {
         cancellations.addCancellation(row);
       } else {
-        addRow(placeholders.relateRow(row)); } }
- entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
+        addRow(placeholders.relateRow(row));
+      }
+    }
+    entries.loadEntries(result.stream().map(Fact::getRecordId).toList());
     joinedIds.forEach(id -> PatientConflicts.markJoined(id, entries));
     return result;
   }
@@ -134,7 +132,8 @@ public final class RecordInstances {
       select(known, other -> other.getStoredSuffix().equals(suffix))
           .forEach(other -> trackJoin(baseId, other, row));
       Fact filed = row.toBuilder().setRecordId(baseId + suffix).build();
-      if (restoreOtherDraw(filed, matcher, select(known, other -> other.getStoredSuffix().equals(suffix)))) {
+      if (restoreOtherDraw(
+          filed, matcher, select(known, other -> other.getStoredSuffix().equals(suffix)))) {
         continue;
       }
       int rowIndex = result.size();
@@ -165,7 +164,9 @@ public final class RecordInstances {
    */
   private boolean restoreOtherDraw(Fact row, InstanceMatcher matcher, List<RecordInstance> record) {
     List<RecordInstance> reports = select(record, known -> !WithdrawalMatcher.isWithdrawal(known));
-    if (row.getStatus() != Fact.Status.RETRACTED || reports.isEmpty() || fitsWithdrawal(matcher, reports)) {
+    if (row.getStatus() != Fact.Status.RETRACTED
+        || reports.isEmpty()
+        || fitsWithdrawal(matcher, reports)) {
       return false;
     }
     return result.addAll(earlierWithdrawals.restoreResult(row.getRecordId(), row));
@@ -177,7 +178,8 @@ public final class RecordInstances {
    */
   private boolean hasOneSpecimen(Fact row) {
     return getSourceKind(row) == Source.Kind.LAB
-        && !(row.hasValue() && row.getFiling().getInstance().hasGroupTime()
+        && !(row.hasValue()
+            && row.getFiling().getInstance().hasGroupTime()
             && snapshot.getEnvironment().rules().describeFact(row).isListed());
   }
 
@@ -248,11 +250,16 @@ public final class RecordInstances {
               isWithdrawal ? directory.allowForZoneChange(stated, row) : withdrawals.getLast();
           List<RecordInstance> reports = isWithdrawal ? record : List.of(stated);
           boolean isOwn = record.stream().anyMatch(other -> directory.isOwn(other, row));
-          Decision decision = new WithdrawalMatcher(withdrawal, matcher.isRecurring()) .decide(reports, isOwn, !isOwn && !isWithdrawal && hasReport);
+          Decision decision =
+              new WithdrawalMatcher(withdrawal, matcher.isRecurring())
+                  .decide(reports, isOwn, !isOwn && !isWithdrawal && hasReport);
           // A deletion that arrived first may have reworded the name of its test.
-          boolean mayBeReworded = decision == Decision.WITHDRAW && !isWithdrawal && !hasReport
-              && withdrawal.getSentAt() != stated.getSentAt()
-              && InstanceMatcher.hasOtherName(stated.getLabel(), withdrawal.getLabel());
+          boolean mayBeReworded =
+              decision == Decision.WITHDRAW
+                  && !isWithdrawal
+                  && !hasReport
+                  && withdrawal.getSentAt() != stated.getSentAt()
+                  && InstanceMatcher.hasOtherName(stated.getLabel(), withdrawal.getLabel());
           if (decision == Decision.DISPUTE || mayBeReworded) {
             Fact disputed =
                 row.toBuilder()
@@ -381,8 +388,7 @@ public final class RecordInstances {
             .filter(candidate -> {
               List<RecordInstance> record = ownBySuffix.getOrDefault(candidate, List.of());
               return mayReplace(row, matcher, record)
-                  && !matcher.isOtherProvisionalResult(
-                      row, record, hasOneSpecimen(row))
+                  && !matcher.isOtherProvisionalResult(row, record, hasOneSpecimen(row))
                   && fitsWithdrawal(matcher, record);
             })
             .collect(Collectors.toSet());
@@ -406,8 +412,8 @@ public final class RecordInstances {
                   .noneMatch(other ->
                       other.getLabel().isEmpty()
                           || InstanceMatcher.mayBeEqual(other.getLabel(), instance.getLabel()));
-      
-      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel )) {
+
+      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
         disputeChange(row, suffixes);
         return List.of();
       }
@@ -566,10 +572,14 @@ public final class RecordInstances {
                           || matcher.isStageOf(other, own)));
     }
     if (doubtful.isEmpty()) {
-      cause = "may be a report that rewords the name of another, and both are effective. If they are one test, delete or withdraw the outdated one";
+      cause =
+          "may be a report that rewords the name of another, and both are effective. If they are one test, delete or withdraw the outdated one";
       doubtful =
-          select(matcher.ignoreNames().matchOwn(own),
-              other -> other.getSentAt() != instance.getSentAt() && InstanceMatcher.hasOtherName(instance.getLabel(), other.getLabel()));
+          select(
+              matcher.ignoreNames().matchOwn(own),
+              other ->
+                  other.getSentAt() != instance.getSentAt()
+                      && InstanceMatcher.hasOtherName(instance.getLabel(), other.getLabel()));
     }
     if (!doubtful.isEmpty()) {
       RecordConflicts.proposeItem(

@@ -1,7 +1,5 @@
 package com.cireda.ledger.service.records.versions;
 
-import com.cireda.ledger.model.Relation.Role;
-import com.cireda.ledger.service.legacy.EarlierRows;
 import static com.cireda.ledger.records.FactContents.getContent;
 import static com.cireda.ledger.records.FactContents.isActive;
 
@@ -13,12 +11,14 @@ import com.cireda.ledger.model.Inheritance;
 import com.cireda.ledger.model.LatestVersion;
 import com.cireda.ledger.model.RecordHolders;
 import com.cireda.ledger.model.RecordInstance;
+import com.cireda.ledger.model.Relation.Role;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.VersionOrder;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.versions.PartialVersions;
 import com.cireda.ledger.records.versions.Reissues;
 import com.cireda.ledger.service.legacy.EarlierReleases;
+import com.cireda.ledger.service.legacy.EarlierRows;
 import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.UnorderedRows;
@@ -50,7 +50,7 @@ public final class RecordVersions {
     UNKNOWN
   }
 
-  private static final long MAX_ZONE_ERROR_MICROS = TimeUnit.HOURS.toMicros(26);
+  static final long MAX_ZONE_ERROR_MICROS = TimeUnit.HOURS.toMicros(26);
 
   private static final int CORRECTION_RANK = 2;
 
@@ -248,13 +248,15 @@ public final class RecordVersions {
    * supply. Neither is marked as a change, so they may be two partial fills.
    */
   private boolean mayBeSecondFill(Fact row) {
-    return isUnmarkedFill(row) && highestRevision % SourceZones.REVISIONS_PER_SECOND == 0
+    return isUnmarkedFill(row)
+        && highestRevision % SourceZones.REVISIONS_PER_SECOND == 0
         && !isRepeat(row)
         && listRevisions().stream()
             .filter(stored -> isActive(stored) && stored.getRevision() == highestRevision)
             .anyMatch(stored ->
                 stored.getValidFrom() != row.getValidFrom()
-                    && stored.hasDaysSupply() && row.hasDaysSupply()
+                    && stored.hasDaysSupply()
+                    && row.hasDaysSupply()
                     && stored.getDaysSupply() != row.getDaysSupply());
   }
 
@@ -262,11 +264,14 @@ public final class RecordVersions {
   private boolean repeatsDisputedFill(Fact row) {
     return isUnmarkedFill(row)
         && hasContent(row, stored -> stored.getRevision() == highestRevision)
-        && listRevisions().stream().anyMatch(stored -> stored.getRevision() == highestRevision && UnorderedRows.isReading(stored));
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getRevision() == highestRevision && UnorderedRows.isReading(stored));
   }
 
   private static boolean isUnmarkedFill(Fact row) {
-    return row.getType() == Fact.Type.MEDICATION_DISPENSE && row.getFiling().getRelation().getRole() == Role.SIBLING;
+    return row.getType() == Fact.Type.MEDICATION_DISPENSE
+        && row.getFiling().getRelation().getRole() == Role.SIBLING;
   }
 
   /**
@@ -391,7 +396,9 @@ public final class RecordVersions {
     return listRevisions().stream()
         .filter(stored -> isActive(stored) && getSentRevision(stored, row) == row.getRevision())
         .anyMatch(stored ->
-            releases.isFromEarlierRelease(stored) || EarlierRows.hasSameInput(stored, row) || getContent(stored)
+            releases.isFromEarlierRelease(stored)
+                || EarlierRows.hasSameInput(stored, row)
+                || getContent(stored)
                     .equals(
                         getContent(
                             row.getFiling().getInherits() == Inheritance.START
@@ -866,12 +873,14 @@ public final class RecordVersions {
   }
 
   private boolean hasContent(Fact row, Predicate<Fact> filter) {
- Fact content = getContent(row);
+    Fact content = getContent(row);
     return listRevisions().stream()
         .filter(stored ->
             stored.getStatus() != Fact.Status.REASSIGNED
                 || row.getStatus() == Fact.Status.REASSIGNED)
-        .filter(filter).anyMatch(stored -> getContent(stored).equals(content) || EarlierRows.hasSameInput(stored, row));
+        .filter(filter)
+        .anyMatch(
+            stored -> getContent(stored).equals(content) || EarlierRows.hasSameInput(stored, row));
   }
 
   /** Returns the revision of {@code stored} on the scale of {@code row}. */
