@@ -45,6 +45,7 @@ One entry per design decision: the problem, the options with their measurements,
 - [Visits, orders and lists under inputs that they were not written for](records-on-a-cluster.md)
 - [One withdrawal policy, and resolutions that select a reading](withdrawal-policy.md)
 - [Disputed records](disputed-records.md)
+- [Security labels](security-labels.md)
 - [References by identifier, and codes that change a fact's meaning](fhir-meaning.md)
 - [Files that may be incomplete](file-completeness.md)
 - [Listener sessions limit the watermark](listener-sessions.md)

@@ -19,6 +19,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DelimitedValuesTest {
+  @Test
+  void anUnknownKeyOfAMappingIsNamedWithTheAllowedOnes(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("m.yaml"),
+            "layouts:\n  - name: m\n    patientId: $Id\n    patient: {name: $Name, birthDate: $Born, branch: $Branch}\n");
+
+    assertThatThrownBy(() -> Mapping.read(file))
+        .hasMessageContaining("unknown key 'branch'; expected one of [birthDate, deceasedAt,");
+  }
+
   private static final String FACT_HEADER =
       "patientId,recordId,type,system,code,validFrom,validTo,qualifiers\n";
   private static final String CLAIM_HEADER =
