@@ -5,6 +5,7 @@ import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.scenario.Event;
 import java.io.IOException;
+import java.time.Duration;
 
 /** Runs one event of a scenario. */
 public interface EventRunner {
@@ -22,6 +23,14 @@ public interface EventRunner {
               new FaultInjector(name, context).injectRandomFaults(faults, phase, meter);
       case Event.AsOfReads reads ->
           new AsOfReadRunner(name, reads, context, Watermarks.readClusterTime(context.admin()));
+      case Event.FastClock clock ->
+          (phase, meter) -> {
+            while (meter.getElapsedSeconds() < phase.seconds()) {
+              context.admin().advanceClock(Duration.ofMinutes(clock.stepMinutes()));
+              context.watermarks().sendHeartbeats();
+              meter.sleepFor(1);
+            }
+          };
       case Event.LargeChart chart -> new LargeChartRunner(name, chart, context);
       case Event.Visits visits -> new VisitRunner(name, visits, context);
       case Event.EventConsumer consumer -> new FeedConsumer(name, consumer, context);

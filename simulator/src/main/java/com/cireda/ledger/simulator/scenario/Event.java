@@ -14,6 +14,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = Event.Merges.class, name = "merges"),
   @JsonSubTypes.Type(value = Event.IdentitySplit.class, name = "identitySplit"),
   @JsonSubTypes.Type(value = Event.SilentSource.class, name = "silentSource"),
+  @JsonSubTypes.Type(value = Event.FastClock.class, name = "fastClock"),
   @JsonSubTypes.Type(value = Event.AsOfReads.class, name = "asOfReads"),
   @JsonSubTypes.Type(value = Event.LargeChart.class, name = "largeChart")
 })
@@ -29,6 +30,7 @@ public sealed interface Event {
           EventConsumer _,
           IdentitySplit _,
           SilentSource _,
+          FastClock _,
           AsOfReads _,
           LargeChart _ ->
           false;
@@ -126,6 +128,16 @@ public sealed interface Event {
   record SilentSource(
       double atSeconds, String sourceId, int silentHours, double durationSeconds, int rowCount)
       implements Event {}
+
+  /**
+   * Advances the simulated clock by {@code stepMinutes} in every second of the timed part. The
+   * watermarks follow it.
+   */
+  record FastClock(double atSeconds, int stepMinutes) implements Event {
+    public FastClock {
+      Checks.requirePositive("stepMinutes", stepMinutes);
+    }
+  }
 
   /** Tablets that record findings while their members are merged and split. */
   record Visits(double atSeconds, int deviceCount) implements Event {

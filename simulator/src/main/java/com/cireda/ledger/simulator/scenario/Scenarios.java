@@ -38,6 +38,8 @@ public final class Scenarios {
           "visit-reconciliation",
           "visit-profile",
           "visit-smoke",
+          "visit-chaos",
+          "visit-days",
           "burst",
           "large-chart",
           "backfill",

@@ -53,11 +53,14 @@ public final class FactTimeline {
             .flatMap(List::stream)
             .map(row -> row.fact().hashContent())
             .collect(Collectors.toSet());
-    relevantRecords.forEach(
-        rows -> rows.forEach(row -> relevantFacts.put(row.fact().toEvidence(), row.fact())));
+    relevantRecords.stream()
+        .flatMap(List::stream)
+        .map(Row::fact)
+        .filter(Fact::isActive)
+        .forEach(fact -> relevantFacts.put(fact.toEvidence(), fact));
   }
 
-  /** Returns a variant of the revision that a conclusion cites. */
+  /** Returns an active variant of the revision that a conclusion cites. */
   public Fact getFact(Evidence evidence) {
     return Objects.requireNonNull(relevantFacts.get(evidence), evidence::toString);
   }
