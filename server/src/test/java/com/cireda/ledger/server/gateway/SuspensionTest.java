@@ -350,7 +350,7 @@ class SuspensionTest {
         RuleBundle.class,
         (_, method, arguments) -> {
           if (isDefective
-              && method.getName().equals("evaluate")
+              && method.getName().equals("prepareRules")
               && ((RuleInput) arguments[0])
                   .facts().stream().anyMatch(fact -> fact.getRecordId().equals("defect"))) {
             throw new IllegalStateException("planted defect");
