@@ -11,17 +11,23 @@ final class IdHashes {
   private IdHashes() {}
 
   static boolean contains(ByteString sortedHashes, int hash) {
-    IntBuffer hashes = sortedHashes.asReadOnlyByteBuffer().asIntBuffer();
+    ByteBuffer hashes = sortedHashes.asReadOnlyByteBuffer().slice();
+    int offset = findIndex(hashes, Integer.BYTES, hash) * Integer.BYTES;
+    return offset < hashes.limit() && hashes.getInt(offset) == hash;
+  }
+
+  /** Returns the index of the first of the entries that starts with at least {@code hash}. */
+  static int findIndex(ByteBuffer entries, int entryBytes, int hash) {
     int low = 0;
-    for (int high = hashes.limit(); low < high; ) {
+    for (int high = entries.limit() / entryBytes; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (hashes.get(middle) < hash) {
+      if (entries.getInt(middle * entryBytes) < hash) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low < hashes.limit() && hashes.get(low) == hash;
+    return low;
   }
 
   /** Returns whether the set has the hash code of a proper prefix of {@code id}. */

@@ -35,24 +35,29 @@ public final class RecordFilters {
   }
 
   public static void setRelevantRecords(Evaluation.Builder evaluation, List<Fact> facts) {
-    setRelevantRecords(evaluation, facts, 0, List.of());
+    setRelevantRecords(evaluation, List.of(), facts);
   }
 
-  /** Adds {@code facts} to the filters of other records. */
-  static void setRelevantRecords(
-      Evaluation.Builder evaluation, List<Fact> facts, long otherBits, List<Long> otherWideBits) {
-    evaluation.setRelevantRecordBits(otherBits | computeRecordBits(facts));
-    if (needsWideFilter(evaluation.getRelevantRecordBits())) {
-      evaluation.addAllWideRecordBits(computeWideBits(otherWideBits, facts));
+  /** {@code otherFilters} is a result of {@link #addRecords}, or empty. */
+  static void setRelevantRecords(Evaluation.Builder evaluation, List<Long> otherFilters, List<Fact> facts) {
+    int[] idHashes = new int[facts.size()];
+    Arrays.setAll(idHashes, index -> facts.get(index).getRecordId().hashCode());
+    List<Long> words = addRecords(otherFilters, idHashes);
+    evaluation.setRelevantRecordBits(words.getLast());
+    if (needsWideFilter(words.getLast())) {
+      evaluation.addAllWideRecordBits(words.subList(0, WIDE_WORD_COUNT));
     }
   }
 
-  /** {@code initialWords} is an earlier result, or empty. */
-  static List<Long> computeWideBits(List<Long> initialWords, List<Fact> facts) {
-    long[] words = Arrays.copyOf(Longs.toArray(initialWords), WIDE_WORD_COUNT);
-    for (int index = 0; index < facts.size() && (words[0] & words[1] & words[2]) != -1; index++) {
-      int hash = hashWide(facts.get(index).getRecordId().hashCode());
+  /** Returns the words of the wide filter and then the narrow one, from {@code filters} if any. */
+  static List<Long> addRecords(List<Long> filters, int[] idHashes) {
+    long[] words = Arrays.copyOf(Longs.toArray(filters), WIDE_WORD_COUNT + 1);
+    for (int index = 0;
+        index < idHashes.length && (words[0] & words[1] & words[2] & words[3]) != -1;
+        index++) {
+      int hash = hashWide(idHashes[index]);
       words[hash % WIDE_WORD_COUNT] |= selectBits(hash / WIDE_WORD_COUNT);
+      words[WIDE_WORD_COUNT] |= hashNarrow(idHashes[index]);
     }
     return Longs.asList(words);
   }

@@ -84,6 +84,7 @@ final class RelevantChart implements RuleChart {
         Timeline.restoreRecords(
             Messages.parse(TimelineState.parser(), snapshot.getTimeline()),
             environment.engineVersion());
+    timeline.getRecords().keySet().forEach(key -> recordIds.add(key.recordId()));
     timeline.getRecords().values().forEach(this::indexRecord);
   }
 
@@ -93,28 +94,35 @@ final class RelevantChart implements RuleChart {
   }
 
   /**
-   * Adds the next block. Returns false, and must then be discarded, if that needs a record that it
-   * lacks.
+   * Adds the blocks that follow its snapshot, which must not have settled a record of them. Returns
+   * false, and must then be discarded, if that needs a record that it lacks.
    */
-  boolean tryAddBlock(ChartBlock block) {
-    if (block.getUnlinkedCount() > 0) {
-      return false;
-    }
-    for (Fact fact : block.getFactsList()) {
-      int hash = fact.getRecordId().hashCode();
-      if (IdHashes.contains(base.getRelevantIdHashes(), hash)
-          || (isKept(fact)
-              && ((recordIds.add(fact.getRecordId()) && wasSkipped(hash))
-                  || !keepsSnapshotValid(fact)
-                  || IdHashes.containsPrefix(base.getPrefixIdHashes(), fact.getRecordId())))) {
+  boolean tryAddBlocks(List<ChartBlock> blocks) {
+    var replacedFacts = new ArrayList<Fact>();
+    for (ChartBlock block : blocks) {
+      if (block.getUnlinkedCount() > 0 || !block.getFactsList().stream().allMatch(this::tryKeep)) {
         return false;
       }
+      for (RecordHistory history :
+          timeline.addBlock(block, fact -> includesRecord(fact, addedSkippedHashes::add))) {
+        indexRecord(history);
+        replacedFacts.addAll(history.getRevisions().subList(0, history.getRevisions().size() - 1));
+      }
+      lastBlockTime = block.getSystemTime();
     }
-    timeline
-        .addBlock(block, fact -> includesRecord(fact, addedSkippedHashes::add))
-        .forEach(this::indexRecord);
-    lastBlockTime = block.getSystemTime();
-    return true;
+    return facts == null
+        || replacedFacts.isEmpty()
+        || rules.keepsHorizons(facts, base.getReadable(), base.getEvaluatedAt(), replacedFacts);
+  }
+
+  private boolean tryKeep(Fact fact) {
+    String recordId = fact.getRecordId();
+    if (!recordIds.contains(recordId) && !isKept(fact)) {
+      return true;
+    }
+    return !(recordIds.add(recordId) && wasSkipped(recordId.hashCode()))
+        && keepsSnapshotValid(fact)
+        && !IdHashes.containsPrefix(base.getPrefixIdHashes(), recordId);
   }
 
   /** {@code block} must have no revision of a record that was skipped. */
@@ -130,11 +138,7 @@ final class RelevantChart implements RuleChart {
 
   @Override
   public void setRecordFilters(Evaluation.Builder evaluation) {
-    RecordFilters.setRelevantRecords(
-        evaluation,
-        getUnsettledFacts(),
-        base.getSettledRecordBits(),
-        base.getSettledWideRecordBitsList());
+    RecordFilters.setRelevantRecords(evaluation, base.getSettledFiltersList(), getUnsettledFacts());
   }
 
   @Override
@@ -160,12 +164,14 @@ final class RelevantChart implements RuleChart {
     return base;
   }
 
-  /** Lists the hash codes of the relevant record ids that {@link #getBase} lacks. */
-  int[] listKeptHashes() {
-    return recordIds.stream().mapToInt(String::hashCode).toArray();
+  /** Lists the ids of the relevant records that have left the timeline with their identifier. */
+  Set<String> listUnlinkedIds() {
+    var ids = new HashSet<>(recordIds);
+    timeline.getRecords().keySet().forEach(key -> ids.remove(key.recordId()));
+    return ids;
   }
 
-  /** The same for the other record ids. */
+  /** Lists the hash codes of the other record ids that {@link #getBase} lacks. */
   int[] listSkippedHashes() {
     return Ints.concat(skippedHashes, Ints.toArray(addedSkippedHashes));
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.chart;
 
+import com.cireda.ledger.model.Chart;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.storage.CacheCounter;
@@ -156,25 +157,27 @@ public final class RuleInputCache {
             + laterBlocks.length);
   }
 
-  /** Returns null if a later block needs a record that the snapshot has settled. */
+  /** Returns null if a later block needs the whole chart. */
   private @Nullable RelevantChart restoreChart(
       RuleInputSnapshot snapshot,
       byte[] laterBlocks,
       ChartHandle handle,
       Evaluation evaluation,
       Environment environment) {
-    var chart = new RelevantChart(snapshot, environment);
-    for (ChartBlock block : new StoredChart(List.of(laterBlocks)).parseBlocks(Long.MAX_VALUE)) {
-      if (!chart.tryAddBlock(block)) {
-        return null;
-      }
+    List<ChartBlock> blocks = Messages.parse(Chart.parser(), laterBlocks).getBlocksList();
+    var reopener = new RecordReopener(snapshot, blocks);
+    RuleInputSnapshot base =
+        reopener.hasRecords() ? reopener.reopenRecords(handle, environment.engineVersion()) : snapshot;
+    RelevantChart chart = base == null ? null : new RelevantChart(base, environment);
+    if (chart == null || !chart.tryAddBlocks(blocks)) {
+      return null;
     }
     int settleableBytes =
         laterBlocks.length
             + (evaluation.getSystemTime() > snapshot.getEvaluatedAt()
                 ? snapshot.getRecentBytes()
                 : 0);
-    if (settleableBytes >= thresholds.rewriteBytes()) {
+    if (reopener.hasRecords() || settleableBytes >= thresholds.rewriteBytes()) {
       writeSnapshot(chart, handle, environment);
     }
     return chart;

@@ -34,16 +34,19 @@ final class SnapshotEncoder {
   RuleInputSnapshot.Builder encodeRecords(Set<RecordKey> citedRecords) {
     Collection<RecordHistory> histories = chart.getTimeline().getRecords().values();
     histories.forEach(this::keepIfUnsettled);
-    var settledFacts = new ArrayList<Fact>();
+    var settled = new ArrayList<SettledRecordTable.Entry>();
     IntStream.Builder prefixHashes = IntStream.builder();
     for (RecordHistory history : histories) {
       if (isSettled(history.getNumber())) {
-        history.listEffective().stream().filter(rules::isRelevant).forEach(settledFacts::add);
+        settled.add(createEntry(history));
         if (history.hasPrefixRetraction()) {
-          prefixHashes.add(history.getRevisions().getFirst().getRecordId().hashCode());
+          prefixHashes.add(settled.getLast().idHash());
         }
       }
     }
+    int[] factHashes =
+        settled.stream().filter(SettledRecordTable.Entry::hasFact).mapToInt(SettledRecordTable.Entry::idHash).toArray();
+    chart.listUnlinkedIds().forEach(id -> settled.add(new SettledRecordTable.Entry(id.hashCode(), 0, false, 0)));
     RuleInputSnapshot base = chart.getBase();
     RuleInputSnapshot.Builder snapshot =
         base.toBuilder()
@@ -54,14 +57,10 @@ final class SnapshotEncoder {
                     .saveRecords(history -> !isSettled(history.getNumber()))
                     .toByteString())
             .setRecentBytes(recentBytes)
-            .setSettledFactCount(base.getSettledFactCount() + settledFacts.size())
-            .setSettledRecordBits(
-                base.getSettledRecordBits() | RecordFilters.computeRecordBits(settledFacts))
-            .clearSettledWideRecordBits()
-            .addAllSettledWideRecordBits(
-                RecordFilters.computeWideBits(base.getSettledWideRecordBitsList(), settledFacts))
-            .setRelevantIdHashes(
-                IdHashes.addHashes(base.getRelevantIdHashes(), chart.listKeptHashes()))
+            .setSettledFactCount(base.getSettledFactCount() + factHashes.length)
+            .clearSettledFilters()
+            .addAllSettledFilters(RecordFilters.addRecords(base.getSettledFiltersList(), factHashes))
+            .setSettledRecords(new SettledRecordTable(base.getSettledRecords()).encodeWith(settled))
             .setOtherIdHashes(
                 IdHashes.addHashes(base.getOtherIdHashes(), chart.listSkippedHashes()))
             .setPrefixIdHashes(
@@ -70,6 +69,22 @@ final class SnapshotEncoder {
       snapshot.setReadable(rules.settleFacts(facts, this::isSettled, evaluatedAt, citedRecords));
     }
     return snapshot;
+  }
+
+  private SettledRecordTable.Entry createEntry(RecordHistory history) {
+    long earliestTime = Long.MAX_VALUE;
+    for (Fact fact : history.getRevisions()) {
+      earliestTime = Math.min(earliestTime, fact.getSystemTime());
+    }
+    return new SettledRecordTable.Entry(
+        history.getRevisions().getFirst().getRecordId().hashCode(),
+        history.getNumber(),
+        hasOrdinaryFact(history),
+        earliestTime);
+  }
+
+  private boolean hasOrdinaryFact(RecordHistory history) {
+    return chart.getFacts() instanceof FactIndex facts && facts.canSettle(history.getNumber());
   }
 
   private boolean isSettled(int recordNumber) {
@@ -93,11 +108,14 @@ final class SnapshotEncoder {
 
   /** An evaluation looks for a cited record's variants, and for a correction to an unread code. */
   private boolean needsHistory(RecordHistory history) {
+    if (history.getRevisions().size() == 1 && hasOrdinaryFact(history)) {
+      return false;
+    }
     List<Fact> effective = history.listEffective();
     if (effective.isEmpty()) {
       return false;
     }
-    if (!(chart.getFacts() instanceof FactIndex facts) || !facts.canSettle(history.getNumber())) {
+    if (!hasOrdinaryFact(history)) {
       // Some records are loaded only because another source has a relevant one with their id.
       return history.getRevisions().stream().anyMatch(rules::isRelevant);
     }

@@ -90,21 +90,33 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
-  public SettledFactSets settleFacts(
-      FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
-    var input =
-        new RuleInput(
-            Demographics.getDefaultInstance(), facts, systemTime, Set.of(), _ -> List.of());
-    var expiry =
-        new FactExpiry(
-            compiledRules,
-            readsBySet,
-            createContext(input, facts, DateReading.WIDEST, Set.of(), null));
-    return SettledFacts.encodeFacts(
-        facts,
-        fact ->
-            isSettled.test(FactIndex.getRecordNumber(fact))
-                && (!expiry.hasExpired(fact) || citedRecords.contains(RecordKey.of(fact.fact()))));
+  public SettledFactSets settleFacts(FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
+    FactExpiry expiry = createExpiry(facts, systemTime);
+    SettledFactSets.Builder settled =
+        SettledFacts.encodeFacts(
+            facts,
+            fact ->
+                isSettled.test(FactIndex.getRecordNumber(fact))
+                    && (!expiry.hasExpired(fact) || citedRecords.contains(RecordKey.of(fact.fact()))));
+    expiry.recordPremises(settled);
+    return settled.build();
+  }
+
+  @Override
+  public boolean keepsHorizons(FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+    var changedSets = new BitSet();
+    for (Fact fact : replacedFacts) {
+      changedSets.or(classifier.classifyFact(fact).sets());
+      if (ValueSet.isDrugOrAllergy(fact)) {
+        changedSets.set(ValueSet.DRUGS_AND_ALLERGIES_INDEX);
+      }
+    }
+    return createExpiry(facts, systemTime).checkPremises(settled, changedSets);
+  }
+
+  private FactExpiry createExpiry(FactIndex facts, long systemTime) {
+    var input = new RuleInput(Demographics.getDefaultInstance(), facts, systemTime, Set.of(), _ -> List.of());
+    return new FactExpiry(compiledRules, readsBySet, createContext(input, facts, DateReading.WIDEST, Set.of(), null));
   }
 
   @Override

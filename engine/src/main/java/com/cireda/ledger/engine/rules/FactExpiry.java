@@ -1,5 +1,8 @@
 package com.cireda.ledger.engine.rules;
 
+import java.util.LinkedHashSet;
+import com.google.protobuf.ByteString;
+import com.cireda.ledger.model.SettledFactSets;
 import com.cireda.ledger.model.Fact;
 import com.google.common.collect.SetMultimap;
 import java.util.BitSet;
@@ -10,7 +13,7 @@ import java.util.Map;
 /**
  * Finds the facts of one member that are past every {@link Horizon} of their value sets. Omitting
  * them changes no assessment from the context's time on, provided that no standing recommendation
- * cites them, no fact is replaced, and no fact that {@link #preventsExpiry} is added.
+ * cites them, its premises hold, and no fact that {@link #preventsExpiry} is added.
  */
 final class FactExpiry {
   private final SetMultimap<Integer, SetRead> readsBySet;
@@ -47,6 +50,45 @@ final class FactExpiry {
   /** A dispute omits facts, perhaps the latest, and its limits count all that a rule reads. */
   private static boolean isDispute(Fact fact) {
     return fact.getDisputedRecordIdsCount() > 0 || fact.hasPossibleFinding();
+  }
+
+  /** Stores what {@link #hasExpired} rests on, and a correction can change. */
+  void recordPremises(SettledFactSets.Builder settled) {
+    listAnchors().forEach(anchor -> settled.addLatestStarts(getLatestStart(anchor)));
+    var startedSets = new BitSet();
+    for (int index = 0; index < context.getInputFacts().getSetCount(); index++) {
+      startedSets.set(index, hasStartedFact(index));
+    }
+    settled.setStartedSets(ByteString.copyFrom(startedSets.toByteArray()));
+  }
+
+  /** Returns whether the premises in {@code settled} hold after a change of {@code changedSets}. */
+  boolean checkPremises(SettledFactSets settled, BitSet changedSets) {
+    List<Horizon.Selection> anchors = listAnchors();
+    for (int index = 0; index < settled.getLatestStartsCount(); index++) {
+      if (changedSets.get(anchors.get(index).valueSet().index())
+          && getLatestStart(anchors.get(index)) < settled.getLatestStarts(index)) {
+        return false;
+      }
+    }
+    return BitSet.valueOf(settled.getStartedSets().toByteArray()).stream()
+        .filter(changedSets::get)
+        .allMatch(this::hasStartedFact);
+  }
+
+  private List<Horizon.Selection> listAnchors() {
+    var anchors = new LinkedHashSet<Horizon.Selection>();
+    for (SetRead read : readsBySet.values()) {
+      if (read.horizon() instanceof Horizon.BeforeLatest horizon) {
+        anchors.add(horizon.anchor());
+      }
+    }
+    return List.copyOf(anchors);
+  }
+
+  private boolean hasStartedFact(int setIndex) {
+    SortedFacts set = context.getInputFacts().findSet(setIndex);
+    return set != null && set.getSorted().getFirst().start() <= context.getNow();
   }
 
   boolean hasExpired(IndexedFact fact) {
@@ -92,8 +134,12 @@ final class FactExpiry {
       case Horizon.Window window -> window.hasPassed(fact, context.getNow());
       case Horizon.Supply supply -> supply.hasPassed(fact, context.getNow(), context.getFormat());
       case Horizon.BeforeLatest(Horizon.Selection anchor, long micros) ->
-          fact.start() + micros < latestStarts.computeIfAbsent(anchor, this::findLatestStart);
+          fact.start() + micros < getLatestStart(anchor);
     };
+  }
+
+  private long getLatestStart(Horizon.Selection anchor) {
+    return latestStarts.computeIfAbsent(anchor, this::findLatestStart);
   }
 
   private long findLatestStart(Horizon.Selection anchor) {

@@ -28,8 +28,7 @@ public interface RuleBundle {
 
   /**
    * Encodes those {@code facts} of settled records that are cited, or that a rule may read from
-   * {@code systemTime} on. Assessments without the others are the same until a fact is replaced, or
-   * one arrives that {@link FactIndex#preventsExpiry}.
+   * {@code systemTime} on. Assessments without the others are the same while {@link #keepsHorizons} holds, and no fact arrives that {@link FactIndex#preventsExpiry}.
    *
    * @param isSettled tests the number of a record, whose one fact must pass {@link
    *     FactIndex#canSettle}
@@ -37,6 +36,14 @@ public interface RuleBundle {
   default SettledFactSets settleFacts(
       FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
     throw new IllegalArgumentException("facts were indexed by another bundle");
+  }
+
+  /**
+   * Returns whether the facts that {@link #settleFacts} omitted from {@code settled} at {@code
+   * systemTime} are still expired, although {@code facts} may have lost {@code replacedFacts}.
+   */
+  default boolean keepsHorizons(FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+    return false;
   }
 
   /** Returns whether no coding of the active {@code fact} has a known meaning. */

@@ -1,5 +1,7 @@
 package com.cireda.ledger.engine.rules;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.storage.WireWriter;
@@ -18,16 +20,25 @@ final class SettledFacts {
   private final ByteSpan entries;
   private final Classifier classifier;
   private final Map<Integer, IndexedFact> decodedByOffset = new HashMap<>();
+  private final Set<Integer> reopenedOffsets = new HashSet<>();
   private int decodedBytes;
 
   SettledFacts(SettledFactSets sets, Classifier classifier) {
     this.sets = sets;
     this.classifier = classifier;
     entries = ByteSpan.of(sets.getEntries().toByteArray());
+    Set<Integer> reopenedNumbers = Set.copyOf(sets.getReopenedNumbersList());
+    for (var reader = new WireReader(entries); !reopenedNumbers.isEmpty() && !reader.isAtEnd(); ) {
+      int offset = reader.getOffset();
+      if (reopenedNumbers.contains((int) reader.readVarint())) {
+        reopenedOffsets.add(offset);
+      }
+      var _ = reader.readBytes();
+    }
   }
 
   /** Encodes the facts of {@code index} that pass {@code filter}, which must have no variants. */
-  static SettledFactSets encodeFacts(FactIndex index, Predicate<IndexedFact> filter) {
+  static SettledFactSets.Builder encodeFacts(FactIndex index, Predicate<IndexedFact> filter) {
     var sets = SettledFactSets.newBuilder();
     var entries = new WireWriter(4 << 10);
     var offsetsByOrder = new HashMap<Long, Integer>();
@@ -53,12 +64,11 @@ final class SettledFacts {
       sets.addOffsetsBySet(ByteString.copyFrom(offsets.toByteArray()));
     }
     return sets.setEntries(entries.toSpan().toByteString())
-        .setEntryCount(offsetsByOrder.size())
-        .build();
+        .setEntryCount(offsetsByOrder.size());
   }
 
   int size() {
-    return sets.getEntryCount();
+    return sets.getEntryCount() - reopenedOffsets.size();
   }
 
   boolean hasFill() {
@@ -76,7 +86,7 @@ final class SettledFacts {
     var facts = new ArrayList<IndexedFact>();
     var offsets = new WireReader(ByteSpan.of(sets.getOffsetsBySet(setIndex).toByteArray()));
     while (!offsets.isAtEnd()) {
-      facts.add(decodedByOffset.computeIfAbsent((int) offsets.readVarint(), this::decodeEntry));
+      addEntry((int) offsets.readVarint(), facts);
     }
     return facts;
   }
@@ -85,11 +95,17 @@ final class SettledFacts {
   List<IndexedFact> decodeAll() {
     var facts = new ArrayList<IndexedFact>(size());
     for (var reader = new WireReader(entries); !reader.isAtEnd(); ) {
-      facts.add(decodedByOffset.computeIfAbsent(reader.getOffset(), this::decodeEntry));
+      addEntry(reader.getOffset(), facts);
       var _ = reader.readVarint();
       var _ = reader.readBytes();
     }
     return facts;
+  }
+
+  private void addEntry(int offset, List<IndexedFact> facts) {
+    if (!reopenedOffsets.contains(offset)) {
+      facts.add(decodedByOffset.computeIfAbsent(offset, this::decodeEntry));
+    }
   }
 
   private IndexedFact decodeEntry(int offset) {

@@ -1,5 +1,8 @@
 package com.cireda.ledger.engine.timeline;
 
+import com.cireda.ledger.model.ChartBlock;
+import java.util.stream.Collectors;
+import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.Keys;
@@ -119,6 +122,32 @@ public record ChartHandle(
         return chart.toByteArray();
       }
     }
+  }
+
+  /**
+   * Returns the blocks in {@code [fromTime, asOf]} that unlink, or have a fact with one of {@code
+   * recordIds}, and parses only those facts. Requires that there is no large legacy chart.
+   */
+  public List<ChartBlock> readRecords(Set<String> recordIds, long fromTime, long asOf) {
+    Set<ByteSpan> encodedIds = recordIds.stream().map(ByteSpan::ofText).collect(Collectors.toSet());
+    var newestFirst = new ArrayList<ChartBlock>();
+    int sealedCount = index.getSegmentFactCountsCount();
+    for (int number = sealedCount + unsealedSegments.size() - 1; number >= 0; number--) {
+      byte[] segment =
+          number >= sealedCount
+              ? unsealedSegments.get(number - sealedCount)
+              : readSegment(reader, holder, index.getFirstSegment() + number);
+      for (ByteSpan block : StoredChart.splitBlocks(segment).reversed()) {
+        long systemTime = StoredChart.readTime(block);
+        if (systemTime < fromTime) {
+          return newestFirst.reversed();
+        }
+        if (systemTime <= asOf) {
+          StoredChart.selectRecords(block, encodedIds).ifPresent(newestFirst::add);
+        }
+      }
+    }
+    return newestFirst.reversed();
   }
 
   /** Estimates the heap that the chart and its {@link Timeline} take; zero if it is empty. */

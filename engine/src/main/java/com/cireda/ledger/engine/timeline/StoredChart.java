@@ -1,5 +1,8 @@
 package com.cireda.ledger.engine.timeline;
 
+import com.cireda.ledger.model.Identifier;
+import java.util.Optional;
+import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Messages;
@@ -86,6 +89,22 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
       blocks.add(fields.getBytes());
     }
     return blocks;
+  }
+
+  /** Returns empty if the serialized {@code block} has none of the records, and unlinks nothing. */
+  static Optional<ChartBlock> selectRecords(ByteSpan block, Set<ByteSpan> recordIds) {
+    var selected = ChartBlock.newBuilder();
+    for (var fields = new WireReader(block); fields.nextField(); ) {
+      if (fields.getFieldNumber() == ChartBlock.UNLINKED_FIELD_NUMBER) {
+        selected.addUnlinked(fields.getBytes().parseMessage(Identifier.parser()));
+      } else if (fields.getFieldNumber() == ChartBlock.FACTS_FIELD_NUMBER
+          && recordIds.contains(WireReader.findBytes(fields.getBytes(), Fact.RECORD_ID_FIELD_NUMBER))) {
+        selected.addFacts(fields.getBytes().parseMessage(Fact.parser()));
+      }
+    }
+    return selected.getFactsCount() + selected.getUnlinkedCount() == 0
+        ? Optional.empty()
+        : Optional.of(selected.setSystemTime(readTime(block)).build());
   }
 
   static long readTime(ByteSpan block) {

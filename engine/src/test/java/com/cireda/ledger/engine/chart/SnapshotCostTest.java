@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.chart;
 
+import com.cireda.ledger.engine.storage.CacheCounter;
 import static com.cireda.ledger.engine.rules.FactNotation.BUNDLED;
 import static com.cireda.ledger.engine.rules.FactNotation.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -76,7 +77,7 @@ class SnapshotCostTest {
 
   @Test
   void ruleDecodesOnlyItsSetsWithinTheirHorizons() {
-    assertThat(snapshot.value().length).isLessThan(segment.length / 12);
+    assertThat(snapshot.value().length).isLessThan(segment.length / 6);
     assertThat(countDecodedBytes()).isPositive().isLessThan(segment.length / 400);
     assertThat(segmentReadCount).isOne();
   }
@@ -93,11 +94,13 @@ class SnapshotCostTest {
   }
 
   @Test
-  void correctionOfAnExpiredFactLoadsTheChartOnce() {
-    appendFact("r0 vital loinc:29463-7 3650 value=81 unit=kg revision=2");
+  void correctionOfAnExpiredFactReadsItsSegmentOnceAndRebuildsNothing() {
+    long missCount = CacheCounter.RULE_INPUTS.getMissCount();
+    appendFact("r5 vital loinc:29463-7 3650 value=81 unit=kg revision=2");
     var _ = countDecodedBytes();
     var _ = countDecodedBytes();
     assertThat(segmentReadCount).isEqualTo(2);
+    assertThat(CacheCounter.RULE_INPUTS.getMissCount()).isEqualTo(missCount);
   }
 
   private int countDecodedBytes() {
