@@ -52,7 +52,10 @@ public final class CacheStore implements AutoCloseable {
   private final BloomFilter filter = new BloomFilter(16);
   private final CompactionOptionsFIFO eviction;
   private final Options options;
-  private final WriteOptions writeOptions = new WriteOptions().setNoSlowdown(true);
+
+  /** A write-ahead log would double the writes, to save only the last buffers from a crash. */
+  private final WriteOptions writeOptions =
+      new WriteOptions().setDisableWAL(true).setNoSlowdown(true);
 
   /** Its write lock guards the opening and closing of {@link #database}. */
   private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
@@ -86,11 +89,8 @@ public final class CacheStore implements AutoCloseable {
                     Math.min(maxBytes / TARGET_FILE_COUNT, maxBufferBytes / 2),
                     MIN_BUFFER_BYTES,
                     MAX_BUFFER_BYTES))
-            .setAvoidFlushDuringRecovery(true)
-            .setAvoidFlushDuringShutdown(true)
             // Large bursts of dirty pages would delay the log's fsync on the same disk.
             .setBytesPerSync(1 << 20)
-            .setWalBytesPerSync(1 << 20)
             .setAllowFAllocate(false)
             .setMaxFileOpeningThreads(1)
             .setStatsDumpPeriodSec(0)

@@ -3,7 +3,6 @@ package com.cireda.ledger.engine.chart;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.Arrays;
 
 /** A set of record ids' hash codes, stored as sorted 32-bit integers and searched in place. */

@@ -39,7 +39,8 @@ public final class RecordFilters {
   }
 
   /** {@code otherFilters} is a result of {@link #addRecords}, or empty. */
-  static void setRelevantRecords(Evaluation.Builder evaluation, List<Long> otherFilters, List<Fact> facts) {
+  static void setRelevantRecords(
+      Evaluation.Builder evaluation, List<Long> otherFilters, List<Fact> facts) {
     int[] idHashes = new int[facts.size()];
     Arrays.setAll(idHashes, index -> facts.get(index).getRecordId().hashCode());
     List<Long> words = addRecords(otherFilters, idHashes);

@@ -1,6 +1,5 @@
 package com.cireda.ledger.engine.chart;
 
-import com.cireda.ledger.model.Chart;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.storage.CacheCounter;
@@ -9,7 +8,7 @@ import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.timeline.ChartHandle;
 import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.ChartMemory;
-import com.cireda.ledger.engine.timeline.StoredChart;
+import com.cireda.ledger.model.Chart;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Evaluation;
 import com.cireda.ledger.model.RuleInputSnapshot;
@@ -167,7 +166,9 @@ public final class RuleInputCache {
     List<ChartBlock> blocks = Messages.parse(Chart.parser(), laterBlocks).getBlocksList();
     var reopener = new RecordReopener(snapshot, blocks);
     RuleInputSnapshot base =
-        reopener.hasRecords() ? reopener.reopenRecords(handle, environment.engineVersion()) : snapshot;
+        reopener.hasRecords()
+            ? reopener.reopenRecords(handle, environment.engineVersion())
+            : snapshot;
     RelevantChart chart = base == null ? null : new RelevantChart(base, environment);
     if (chart == null || !chart.tryAddBlocks(blocks)) {
       return null;

@@ -45,8 +45,13 @@ final class SnapshotEncoder {
       }
     }
     int[] factHashes =
-        settled.stream().filter(SettledRecordTable.Entry::hasFact).mapToInt(SettledRecordTable.Entry::idHash).toArray();
-    chart.listUnlinkedIds().forEach(id -> settled.add(new SettledRecordTable.Entry(id.hashCode(), 0, false, 0)));
+        settled.stream()
+            .filter(SettledRecordTable.Entry::hasFact)
+            .mapToInt(SettledRecordTable.Entry::idHash)
+            .toArray();
+    chart
+        .listUnlinkedIds()
+        .forEach(id -> settled.add(new SettledRecordTable.Entry(id.hashCode(), 0, false, 0)));
     RuleInputSnapshot base = chart.getBase();
     RuleInputSnapshot.Builder snapshot =
         base.toBuilder()
@@ -59,7 +64,8 @@ final class SnapshotEncoder {
             .setRecentBytes(recentBytes)
             .setSettledFactCount(base.getSettledFactCount() + factHashes.length)
             .clearSettledFilters()
-            .addAllSettledFilters(RecordFilters.addRecords(base.getSettledFiltersList(), factHashes))
+            .addAllSettledFilters(
+                RecordFilters.addRecords(base.getSettledFiltersList(), factHashes))
             .setSettledRecords(new SettledRecordTable(base.getSettledRecords()).encodeWith(settled))
             .setOtherIdHashes(
                 IdHashes.addHashes(base.getOtherIdHashes(), chart.listSkippedHashes()))

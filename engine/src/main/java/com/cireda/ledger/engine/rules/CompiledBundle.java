@@ -90,20 +90,23 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
-  public SettledFactSets settleFacts(FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
+  public SettledFactSets settleFacts(
+      FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
     FactExpiry expiry = createExpiry(facts, systemTime);
     SettledFactSets.Builder settled =
         SettledFacts.encodeFacts(
             facts,
             fact ->
                 isSettled.test(FactIndex.getRecordNumber(fact))
-                    && (!expiry.hasExpired(fact) || citedRecords.contains(RecordKey.of(fact.fact()))));
+                    && (!expiry.hasExpired(fact)
+                        || citedRecords.contains(RecordKey.of(fact.fact()))));
     expiry.recordPremises(settled);
     return settled.build();
   }
 
   @Override
-  public boolean keepsHorizons(FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+  public boolean keepsHorizons(
+      FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
     var changedSets = new BitSet();
     for (Fact fact : replacedFacts) {
       changedSets.or(classifier.classifyFact(fact).sets());
@@ -115,8 +118,11 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private FactExpiry createExpiry(FactIndex facts, long systemTime) {
-    var input = new RuleInput(Demographics.getDefaultInstance(), facts, systemTime, Set.of(), _ -> List.of());
-    return new FactExpiry(compiledRules, readsBySet, createContext(input, facts, DateReading.WIDEST, Set.of(), null));
+    var input =
+        new RuleInput(
+            Demographics.getDefaultInstance(), facts, systemTime, Set.of(), _ -> List.of());
+    return new FactExpiry(
+        compiledRules, readsBySet, createContext(input, facts, DateReading.WIDEST, Set.of(), null));
   }
 
   @Override

@@ -1,12 +1,12 @@
 package com.cireda.ledger.engine.rules;
 
-import java.util.LinkedHashSet;
-import com.google.protobuf.ByteString;
-import com.cireda.ledger.model.SettledFactSets;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.SettledFactSets;
 import com.google.common.collect.SetMultimap;
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 

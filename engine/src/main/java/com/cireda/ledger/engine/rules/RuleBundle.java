@@ -28,7 +28,8 @@ public interface RuleBundle {
 
   /**
    * Encodes those {@code facts} of settled records that are cited, or that a rule may read from
-   * {@code systemTime} on. Assessments without the others are the same while {@link #keepsHorizons} holds, and no fact arrives that {@link FactIndex#preventsExpiry}.
+   * {@code systemTime} on. Assessments without the others are the same while {@link #keepsHorizons}
+   * holds, and no fact arrives that {@link FactIndex#preventsExpiry}.
    *
    * @param isSettled tests the number of a record, whose one fact must pass {@link
    *     FactIndex#canSettle}
@@ -42,7 +43,8 @@ public interface RuleBundle {
    * Returns whether the facts that {@link #settleFacts} omitted from {@code settled} at {@code
    * systemTime} are still expired, although {@code facts} may have lost {@code replacedFacts}.
    */
-  default boolean keepsHorizons(FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+  default boolean keepsHorizons(
+      FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
     return false;
   }
 

@@ -1,7 +1,5 @@
 package com.cireda.ledger.engine.rules;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.storage.WireWriter;
@@ -10,8 +8,10 @@ import com.cireda.ledger.model.SettledFactSets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Decodes the facts of a snapshot by value set, each once. For one thread at a time. */
@@ -63,8 +63,7 @@ final class SettledFacts {
       }
       sets.addOffsetsBySet(ByteString.copyFrom(offsets.toByteArray()));
     }
-    return sets.setEntries(entries.toSpan().toByteString())
-        .setEntryCount(offsetsByOrder.size());
+    return sets.setEntries(entries.toSpan().toByteString()).setEntryCount(offsetsByOrder.size());
   }
 
   int size() {

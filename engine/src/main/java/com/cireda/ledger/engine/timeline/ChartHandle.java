@@ -1,8 +1,5 @@
 package com.cireda.ledger.engine.timeline;
 
-import com.cireda.ledger.model.ChartBlock;
-import java.util.stream.Collectors;
-import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.Keys;
@@ -10,6 +7,7 @@ import com.cireda.ledger.engine.storage.Messages;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.storage.WireWriter;
 import com.cireda.ledger.model.Chart;
+import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.ChartIndex;
 import com.cireda.ledger.model.ChartOutline;
 import com.cireda.ledger.model.ChartTail;
@@ -19,7 +17,9 @@ import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

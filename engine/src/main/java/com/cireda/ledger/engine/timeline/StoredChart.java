@@ -1,8 +1,5 @@
 package com.cireda.ledger.engine.timeline;
 
-import com.cireda.ledger.model.Identifier;
-import java.util.Optional;
-import java.util.Set;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Messages;
@@ -12,11 +9,14 @@ import com.cireda.ledger.model.Chart;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.ChartOutline;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Identifier;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -98,7 +98,8 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
       if (fields.getFieldNumber() == ChartBlock.UNLINKED_FIELD_NUMBER) {
         selected.addUnlinked(fields.getBytes().parseMessage(Identifier.parser()));
       } else if (fields.getFieldNumber() == ChartBlock.FACTS_FIELD_NUMBER
-          && recordIds.contains(WireReader.findBytes(fields.getBytes(), Fact.RECORD_ID_FIELD_NUMBER))) {
+          && recordIds.contains(
+              WireReader.findBytes(fields.getBytes(), Fact.RECORD_ID_FIELD_NUMBER))) {
         selected.addFacts(fields.getBytes().parseMessage(Fact.parser()));
       }
     }

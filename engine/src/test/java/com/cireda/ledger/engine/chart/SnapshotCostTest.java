@@ -1,6 +1,5 @@
 package com.cireda.ledger.engine.chart;
 
-import com.cireda.ledger.engine.storage.CacheCounter;
 import static com.cireda.ledger.engine.rules.FactNotation.BUNDLED;
 import static com.cireda.ledger.engine.rules.FactNotation.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import com.cireda.ledger.engine.rules.FactNotation;
 import com.cireda.ledger.engine.rules.Rule;
 import com.cireda.ledger.engine.rules.RuleInput;
 import com.cireda.ledger.engine.rules.RuleOutcome;
+import com.cireda.ledger.engine.storage.CacheCounter;
 import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.MemberCache;
 import com.cireda.ledger.engine.storage.Row;
