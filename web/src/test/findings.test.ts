@@ -8,6 +8,7 @@ import {
   listAllergens,
   listAnswerFindings,
   listAnswerSubjects,
+  listEndedReviews,
   listOwnFindings,
   type Observation,
 } from "../main/tablet/findings";
@@ -83,6 +84,19 @@ for (const verdict of [
     });
   });
 }
+
+test("another flag on its section does not return a finding to review", () => {
+  const verdict = { outcome: "rejected", reason: "unknownPackage" } as const;
+  const entries = [createEntry("observe", createAllergy("Penicillin"), verdict)];
+  const flagged = createPackage([], true).payload;
+  assert.deepEqual(listEndedReviews([flagged], entries), []);
+
+  const ended = listEndedReviews([createPackage([]).payload], entries);
+
+  assert.deepEqual(ended, entries);
+  const marked = ended.map((entry) => ({ ...entry, hasReviewEnded: true }));
+  assert.deepEqual(listOwnFindings(flagged, marked, "nurse"), []);
+});
 
 test("the banner omits an allergen that is only ruled out", () => {
   const items = [createItem("Latex", 1), { ...createItem("Peanut", 2), negated: true }];

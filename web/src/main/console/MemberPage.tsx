@@ -1,3 +1,4 @@
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { Badge, Notice, Panel, Time } from "../shared/components";
 import {
@@ -207,26 +208,33 @@ async function loadEarlierMemberIds(memberPath: string, asOf: string): Promise<s
   return [...new Set(links.flatMap((link) => link.memberId ?? []))];
 }
 
-function EarlierMembers({ memberId, asOf }: Snapshot) {
+/** Renders `children` only together with its notices, which would otherwise move them. */
+function EarlierMembers({ memberId, asOf, children }: Snapshot & { children: ComponentChildren }) {
+  if (!asOf) {
+    return children;
+  }
   return (
     <Query<string[]>
       key={asOf}
       path={encodePath`/v1/members/${memberId}`}
       load={(path) => loadEarlierMemberIds(path, asOf)}
     >
-      {(ids) =>
-        ids
-          .filter((id) => id !== memberId)
-          .map((id) => (
-            <Notice key={id} tone="warning">
-              <p>
-                At that time, some of these patient ids belonged to{" "}
-                <a href={formatRoute("members", id, { asOf })}>member {id}</a>, which has their
-                packages and actions.
-              </p>
-            </Notice>
-          ))
-      }
+      {(ids) => (
+        <>
+          {ids
+            .filter((id) => id !== memberId)
+            .map((id) => (
+              <Notice key={id} tone="warning">
+                <p>
+                  At that time, some of these patient ids belonged to{" "}
+                  <a href={formatRoute("members", id, { asOf })}>member {id}</a>, which has their
+                  packages and actions.
+                </p>
+              </Notice>
+            ))}
+          {children}
+        </>
+      )}
     </Query>
   );
 }
@@ -266,28 +274,29 @@ export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: st
   return (
     <>
       <TimeControls memberId={memberId} asOf={asOf} validAt={validAt} />
-      {asOf && <EarlierMembers memberId={memberId} asOf={asOf} />}
-      <Query<Schemas["MemberReply"]>
-        path={appendQuery(encodePath`/v1/members/${memberId}`, { asOf })}
-      >
-        {(member, reload) => (
-          // Every part reads as of the member reply's time, so the page is one snapshot.
-          <>
-            <MemberHeader member={member} isPast={asOf !== ""} />
-            <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
-              {(edits) => (
-                <MemberColumns
-                  onChange={!asOf && hasPermission("correctData") ? reload : undefined}
-                  memberId={memberId}
-                  asOf={member.asOf}
-                  edits={edits}
-                  validAt={validAt}
-                />
-              )}
-            </Query>
-          </>
-        )}
-      </Query>
+      <EarlierMembers memberId={memberId} asOf={asOf}>
+        <Query<Schemas["MemberReply"]>
+          path={appendQuery(encodePath`/v1/members/${memberId}`, { asOf })}
+        >
+          {(member, reload) => (
+            // Every part reads as of the member reply's time, so the page is one snapshot.
+            <>
+              <MemberHeader member={member} isPast={asOf !== ""} />
+              <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
+                {(edits) => (
+                  <MemberColumns
+                    onChange={!asOf && hasPermission("correctData") ? reload : undefined}
+                    memberId={memberId}
+                    asOf={member.asOf}
+                    edits={edits}
+                    validAt={validAt}
+                  />
+                )}
+              </Query>
+            </>
+          )}
+        </Query>
+      </EarlierMembers>
     </>
   );
 }

@@ -1,5 +1,6 @@
 import { Badge, Notice, Panel, Time } from "../shared/components";
 import { formatDuration, formatIsoDuration } from "../shared/format";
+import { NoticeSlot } from "../shared/NoticeTray";
 import type { Schemas } from "../shared/schemas";
 import { Query } from "./queries";
 import { formatRoute } from "./routes";
@@ -13,12 +14,16 @@ function NodeTable({ status }: { status: Schemas["Status"] }) {
         System time <Time value={status.systemTime} /> · members awaiting recomputation on{" "}
         {status.nodeId}: {status.pendingRecomputeCount.toLocaleString()}
       </p>
-      {!status.ready && <Notice tone="warning">Waiting for: {status.waitingFor.join("; ")}</Notice>}
-      {status.warnings.map((warning) => (
-        <Notice key={warning} tone="warning">
-          {warning}
-        </Notice>
-      ))}
+      <NoticeSlot label="Cluster">
+        {!status.ready && (
+          <Notice tone="warning">Waiting for: {status.waitingFor.join("; ")}</Notice>
+        )}
+        {status.warnings.map((warning) => (
+          <Notice key={warning} tone="warning">
+            {warning}
+          </Notice>
+        ))}
+      </NoticeSlot>
       <Table
         rows={status.nodes}
         columns={{
@@ -105,8 +110,8 @@ export function OverviewPage() {
         <Query<Schemas["SourceList"]> path="/v1/sources" isLive>
           {(list) => (
             <>
-              <MissingKinds {...list} />
               <SourceTable {...list} />
+              <MissingKinds {...list} />
             </>
           )}
         </Query>

@@ -174,9 +174,14 @@ function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWaterma
 function SourceQuarantine({ sourceId }: { sourceId: string }) {
   return (
     <Panel title={sourceId}>
-      <Query<Schemas["Source"] & Schemas["Read"]> path={encodePath`/v1/sources/${sourceId}`} isLive>
-        {(source) => <SourceState source={source} asOf={source.asOf} />}
-      </Query>
+      <div class="live-state">
+        <Query<Schemas["Source"] & Schemas["Read"]>
+          path={encodePath`/v1/sources/${sourceId}`}
+          isLive
+        >
+          {(source) => <SourceState source={source} asOf={source.asOf} />}
+        </Query>
+      </div>
       <h3>Items that hold the watermark, for every member</h3>
       <ItemList sourceId={sourceId} holdsWatermark={true} />
       <h3>Items that flag only their patients</h3>

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import { Badge, Field, Form, type FormValues, Notice, Time } from "../shared/components";
 import { formatTime } from "../shared/format";
+import { NoticeSlot } from "../shared/NoticeTray";
 import type { Schemas } from "../shared/schemas";
 import { callApi, hasPermission, sendWrite } from "./session";
 
@@ -91,14 +92,20 @@ export function TokenControls({
           </button>
         </Form>
       </div>
-      {link && (
-        <Notice tone="info">
-          <label>
-            This link works once, within 15 minutes
-            <input readOnly value={link} onFocus={({ currentTarget }) => currentTarget.select()} />
-          </label>
-        </Notice>
-      )}
+      <NoticeSlot label={`Sign-in link of ${kind} ${id}`}>
+        {link && (
+          <Notice tone="info">
+            <label>
+              This link works once, within 15 minutes
+              <input
+                readOnly
+                value={link}
+                onFocus={({ currentTarget }) => currentTarget.select()}
+              />
+            </label>
+          </Notice>
+        )}
+      </NoticeSlot>
     </div>
   ) : null;
 }

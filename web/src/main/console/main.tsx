@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { Badge, Field, Form, type FormValues, Notice, Panel } from "../shared/components";
 import { formatLabel, setInstantFormat } from "../shared/format";
+import { NoticeTray } from "../shared/NoticeTray";
 import type { Schemas } from "../shared/schemas";
 import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import {
@@ -135,7 +136,6 @@ function SignInForm() {
   return (
     <main class="sign-in">
       <Panel title="Cireda Ledger console">
-        {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
         <SingleSignOnButton kind="user" />
         <Form layout="stack" onSubmit={signIn}>
           <Field label="Admin, auditor or steward token" name="token" type="password" required />
@@ -144,6 +144,7 @@ function SignInForm() {
           </button>
         </Form>
       </Panel>
+      {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
     </main>
   );
 }
@@ -172,13 +173,13 @@ function Console({ route, session }: { route: Route; session: Schemas["Session"]
         </button>
       </header>
       <main class="page stack" key={`${route.page}/${route.id}`}>
-        {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
         {canOpenPage(route.page) ? (
           <RoutedPage {...route} />
         ) : (
           <Notice tone="info">The {session.role} role cannot use this page.</Notice>
         )}
       </main>
+      <NoticeTray>{linkFailure && <Notice tone="warning">{linkFailure}</Notice>}</NoticeTray>
     </>
   );
 }

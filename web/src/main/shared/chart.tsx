@@ -8,6 +8,7 @@ import {
   formatFactValue,
   formatLabel,
 } from "./format";
+import { NoticeSlot } from "./NoticeTray";
 import { StartTime } from "./recommendations";
 import type { Schemas } from "./schemas";
 
@@ -175,7 +176,12 @@ export function explainGaps(section: Schemas["ChartSection"], aging?: string | n
     .join(" ");
 }
 
-function ItemLine(props: { item: Schemas["ChartItem"]; groupName: string; namesProduct: boolean }) {
+function ItemLine(props: {
+  item: Schemas["ChartItem"];
+  groupName: string;
+  namesProduct: boolean;
+  isRetracted: boolean;
+}) {
   const { item, groupName } = props;
   const isDrug = item.type?.startsWith("medication");
   return (
@@ -190,6 +196,7 @@ function ItemLine(props: { item: Schemas["ChartItem"]; groupName: string; namesP
         </>
       )}{" "}
       {item.disputed && <Badge tone="warning">Disputed</Badge>}
+      {props.isRetracted && <Badge tone="info">Retracted, waiting to sync</Badge>}
       {item.directions && (
         <p>
           <strong>{item.directions}</strong>
@@ -227,6 +234,8 @@ export function ChartPanel(props: {
   section: Schemas["ChartSection"];
   /** Why the section has become stale since it was issued. */
   aging?: string | null;
+  /** Whether the reader has retracted `item` since the chart was issued. */
+  isRetracted?(item: Schemas["ChartItem"]): boolean;
   renderControls?(group: ChartGroup): ComponentChildren;
   /** Whether the controls of `group` show all of `item`, which then needs no line. */
   isShownByControls?(item: Schemas["ChartItem"], group: ChartGroup): boolean;
@@ -238,13 +247,15 @@ export function ChartPanel(props: {
     .sort((a, b) => getSortKey(a.name).localeCompare(getSortKey(b.name)));
   return (
     <Panel title={formatLabel(props.name)}>
-      {gaps && (
-        <Notice tone="warning">
-          <p>
-            <strong>This list may be incomplete.</strong> {gaps}
-          </p>
-        </Notice>
-      )}
+      <NoticeSlot label={formatLabel(props.name)}>
+        {gaps && (
+          <Notice tone="warning">
+            <p>
+              <strong>This list may be incomplete.</strong> {gaps}
+            </p>
+          </Notice>
+        )}
+      </NoticeSlot>
       {groups.length === 0 && <p class="muted">{gaps ? "Unknown" : "None recorded"}</p>}
       {groups.map(({ group, name, products }) => (
         <section class="chart-group" key={`${name} ${findSubject(group).code}`} aria-label={name}>
@@ -270,6 +281,7 @@ export function ChartPanel(props: {
                     key={item}
                     item={item}
                     groupName={name}
+                    isRetracted={!!props.isRetracted?.(item)}
                     namesProduct={
                       products.length > 1 ||
                       (isOrder(item) && item.code !== findSubject(group).code)

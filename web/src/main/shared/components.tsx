@@ -120,7 +120,10 @@ interface FormProps extends Parent {
   layout?: "row" | "stack";
 }
 
-/** Disables its controls while `onSubmit` runs, and shows its failure without losing the input. */
+/**
+ * Disables its controls while `onSubmit` runs, and shows its failure without losing the input. The
+ * failure stays until the next input, or until it is tapped.
+ */
 export function Form({ onSubmit, onInput, layout = "row", children }: FormProps) {
   const [isBusy, setBusy] = useState(false);
   const [error, setError] = useState<Error | null>(null);
@@ -152,7 +155,11 @@ export function Form({ onSubmit, onInput, layout = "row", children }: FormProps)
       <fieldset class={layout} disabled={isBusy}>
         {children}
       </fieldset>
-      {error && <Notice tone="critical">{error.message}</Notice>}
+      {error && (
+        <div class="form-error" onPointerUp={() => setError(null)}>
+          <Notice tone="critical">{error.message}</Notice>
+        </div>
+      )}
     </form>
   );
 }

@@ -125,7 +125,9 @@ export function formatFactValue(fact: Partial<Schemas["Fact"]>): string {
     fact.value,
     fact.unit && formatUnit(fact.unit),
     fact.daysSupply === undefined ? undefined : `${fact.daysSupply}-day supply`,
-    fact.qualifiers?.length ? `(${fact.qualifiers.join(", ")})` : undefined,
+    fact.qualifiers?.length
+      ? `(${fact.qualifiers.map((name) => (name === "nonDrug" ? "not a drug" : name)).join(", ")})`
+      : undefined,
   ]
     .filter((part) => part !== undefined)
     .join(" ");
@@ -139,6 +141,7 @@ export function formatFinding(observation: Schemas["VisitObservation"]): string 
     !observation.negated && verb,
     formatFactName(observation),
     formatFactValue({ ...observation, qualifiers: [] }),
+    observation.directions && `(${observation.directions})`,
   ]
     .filter(Boolean)
     .join(" ");

@@ -1,6 +1,7 @@
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { ActionNotes, Field, Form, Notice } from "../shared/components";
 import { DISMISSAL_REASONS, formatLabel } from "../shared/format";
+import { NoticeSlot } from "../shared/NoticeTray";
 import type { Schemas } from "../shared/schemas";
 import { getDraftId } from "./drafts";
 import { ERASED_SUMMARY } from "./recalls";
@@ -14,6 +15,9 @@ export function DecisionForm(props: {
   member: Pick<Draft, "memberId" | "packageId" | "memberName">;
   recommendation: Schemas["Recommendation"];
   draft?: Draft;
+  nextDraftId: string;
+  /** The summaries of unsent findings that will replace this version. */
+  supersedingFindings: string[];
   nowMs: number;
   onChange(draft?: Draft): void;
   onDecide(decision: Decision, draftId: string): Promise<void>;
@@ -37,9 +41,7 @@ export function DecisionForm(props: {
           <button
             key={kind}
             type="button"
-            onClick={() =>
-              onChange({ ...seen, kind, deferDays: "7", draftId: crypto.randomUUID() })
-            }
+            onClick={() => onChange({ ...seen, kind, deferDays: "7", draftId: props.nextDraftId })}
           >
             {formatLabel(kind)}
           </button>
@@ -85,7 +87,9 @@ export function DecisionForm(props: {
                 key={code}
                 type="button"
                 aria-pressed={draft.overrideReason === code}
-                onClick={() =>
+                // The second half of a double tap on "Dismiss" selects no reason.
+                onClick={({ detail: tapCount }) =>
+                  tapCount < 2 &&
                   onChange({ ...draft, overrideReason: draft.overrideReason === code ? "" : code })
                 }
               >
@@ -124,14 +128,24 @@ export function DecisionForm(props: {
             Cancel
           </button>
         </div>
-        {isOutdated && (
-          <Notice tone="critical">
-            <p>This recommendation changed while you were deciding. Read its evidence again.</p>
-            <button type="button" onClick={() => onChange({ ...draft, ...seen })}>
-              I have read version {recommendation.version}
-            </button>
-          </Notice>
-        )}
+        <NoticeSlot>
+          {props.supersedingFindings.length > 0 && (
+            <Notice tone="warning">
+              Your unsent answer “{props.supersedingFindings.join("; ")}” changes this advice. A
+              decision before the next sync will be a conflict, and go to review.
+            </Notice>
+          )}
+        </NoticeSlot>
+        <NoticeSlot label={summary}>
+          {isOutdated && (
+            <Notice tone="critical">
+              <p>This recommendation changed while you were deciding. Read its evidence again.</p>
+              <button type="button" onClick={() => onChange({ ...draft, ...seen })}>
+                I have read version {recommendation.version}
+              </button>
+            </Notice>
+          )}
+        </NoticeSlot>
       </Form>
     </div>
   );

@@ -1,6 +1,6 @@
 import { ActionNotes, Badge, Panel, Time, VerdictText } from "../shared/components";
 import { FactChanges } from "../shared/FactChanges";
-import { formatLabel } from "../shared/format";
+import { formatLabel, formatTime } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { AdviceRequest, type NoticeProps } from "./AdviceRequest";
 import { listDecisionNotices } from "./notices";
@@ -59,6 +59,7 @@ export function DecisionHistory(props: NoticeProps) {
             {action.occurredAt && (
               <small>
                 Decided <Time value={action.occurredAt} />
+                {action.deferUntil && `, until ${formatTime(action.deferUntil)}`}
               </small>
             )}
             <ActionNotes action={action} />

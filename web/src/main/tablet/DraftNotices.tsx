@@ -1,5 +1,6 @@
 // Notices about findings that were typed but not saved.
 import { Notice, Time } from "../shared/components";
+import { NoticeSlot } from "../shared/NoticeTray";
 import { findTypingTime, listFilledNames, NON_DRUG_FIELD, UNIT_SUFFIX } from "./findingDrafts";
 import { type Recorder, VITAL_SIGNS } from "./findings";
 import type { FindingDraft } from "./state";
@@ -30,19 +31,23 @@ export function OutdatedDraft({ recorder, names }: { recorder: Recorder; names: 
   const outdated = recorder.listOutdatedNames(names);
   const saveValues = (getValue: (name: string) => string) =>
     saveDraft(Object.fromEntries(outdated.map((name) => [name, getValue(name)])));
-  return outdated.length === 0 ? null : (
-    <Notice tone="warning">
-      <strong>Not saved: values from earlier</strong>
-      <TypedValues draft={draft} names={outdated} />
-      <div class="row">
-        <button type="button" onClick={() => saveValues(() => "")}>
-          Discard
-        </button>
-        <button type="button" onClick={() => saveValues((name) => draft.values[name] ?? "")}>
-          These are true now
-        </button>
-      </div>
-    </Notice>
+  return (
+    <NoticeSlot>
+      {outdated.length > 0 && (
+        <Notice tone="warning">
+          <strong>Not saved: values from earlier</strong>
+          <TypedValues draft={draft} names={outdated} />
+          <div class="row">
+            <button type="button" onClick={() => saveValues(() => "")}>
+              Discard
+            </button>
+            <button type="button" onClick={() => saveValues((name) => draft.values[name] ?? "")}>
+              These are true now
+            </button>
+          </div>
+        </Notice>
+      )}
+    </NoticeSlot>
   );
 }
 

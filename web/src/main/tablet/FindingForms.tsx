@@ -2,11 +2,13 @@ import type { ComponentChildren } from "preact";
 import { type ChartGroup, findSubject } from "../shared/chart";
 import { Badge, Form, Panel, Time } from "../shared/components";
 import { formatFactName, formatFinding } from "../shared/format";
+import type { Schemas } from "../shared/schemas";
 import { OutdatedDraft } from "./DraftNotices";
 import { NON_DRUG_FIELD, UNIT_SUFFIX } from "./findingDrafts";
 import {
   encodeSubstance,
   INGREDIENTS,
+  isRepeatedAllergy,
   listAnswerFindings,
   listAnswerSubjects,
   type Observation,
@@ -132,7 +134,13 @@ function SubstanceField({
   );
 }
 
-export function AllergyForm({ recorder }: { recorder: Recorder }) {
+export function AllergyForm({
+  recorder,
+  section,
+}: {
+  recorder: Recorder;
+  section: Schemas["ChartSection"];
+}) {
   const isNonDrug = !!recorder.draft.values[NON_DRUG_FIELD];
 
   function saveAllergy(name: string) {
@@ -141,7 +149,11 @@ export function AllergyForm({ recorder }: { recorder: Recorder }) {
       throw new Error(`${substance.display} is a drug. Clear “Not a drug”.`);
     }
     const qualifiers = isNonDrug ? ["nonDrug"] : [];
-    return recorder.recordFindings([{ type: "allergy", ...substance, qualifiers }], ALLERGY_FIELDS);
+    const allergy: Observation = { type: "allergy", ...substance, qualifiers };
+    if (isRepeatedAllergy(allergy, section, recorder.findings)) {
+      throw new Error(`You have already recorded the allergy to ${substance.display}.`);
+    }
+    return recorder.recordFindings([allergy], ALLERGY_FIELDS);
   }
 
   return (

@@ -1,5 +1,6 @@
 import { ActionNotes, Badge, Notice, Time, VerdictText } from "../shared/components";
 import { DISPOSITIONS, formatDemographics, formatLabel, isDecisionKind } from "../shared/format";
+import { NoticeSlot } from "../shared/NoticeTray";
 import {
   createDisputeTest,
   FreshnessNotice,
@@ -10,7 +11,8 @@ import type { Schemas } from "../shared/schemas";
 import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { type Decision, DecisionForm } from "./DecisionForm";
 import { listCurrentItems } from "./dispositions";
-import { replaceDraft, requireUnsavedDrafts } from "./drafts";
+import { getNextDraftId, replaceDraft, requireUnsavedDrafts } from "./drafts";
+import { listSupersedingFindings } from "./findings";
 import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { type ActiveSession, type Draft, getOutbox } from "./state";
@@ -118,13 +120,17 @@ export function PackageView({
         getTimeMs={getTimeMs}
         onQueued={onQueued}
       >
-        <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
-        {aging && (
-          <Notice tone="warning">
-            {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on
-            it.
-          </Notice>
-        )}
+        <NoticeSlot label="Advice">
+          <FreshnessNotice advice={payload} nowMs={clock.systemTimeMs} />
+        </NoticeSlot>
+        <NoticeSlot label="Advice">
+          {aging && (
+            <Notice tone="warning">
+              {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on
+              it.
+            </Notice>
+          )}
+        </NoticeSlot>
         {payload.recommendations.length === 0 && (
           <p class="panel">This package has no recommendations.</p>
         )}
@@ -144,6 +150,12 @@ export function PackageView({
                   member={{ memberId, packageId, memberName }}
                   recommendation={recommendation}
                   draft={drafts.find((draft) => draft.recommendationId === recommendationId)}
+                  nextDraftId={getNextDraftId(recommendationId, ownEntries)}
+                  supersedingFindings={listSupersedingFindings(
+                    recommendation,
+                    memberId,
+                    ownEntries,
+                  )}
                   nowMs={getTimeMs()}
                   onChange={(draft) => onDraftChange(recommendationId, draft)}
                   onDecide={(...values) => queueDecision(recommendation, ...values)}

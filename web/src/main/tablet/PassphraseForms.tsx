@@ -6,9 +6,10 @@ const MIN_PASSPHRASE_LENGTH = 12;
 interface Props {
   clinicianId: string;
   onSubmit(passphrase: string): Promise<void>;
+  onCancel?(): void;
 }
 
-export function NewPassphraseForm({ clinicianId, onSubmit }: Props) {
+export function NewPassphraseForm({ clinicianId, onSubmit, onCancel }: Props) {
   function submitPassphrase({ getText }: FormValues): Promise<void> {
     const passphrase = getText("passphrase");
     if ([...passphrase].length < MIN_PASSPHRASE_LENGTH) {
@@ -33,6 +34,11 @@ export function NewPassphraseForm({ clinicianId, onSubmit }: Props) {
         <button type="submit" class="primary">
           Continue
         </button>
+        {onCancel && (
+          <button type="button" onClick={onCancel}>
+            Cancel
+          </button>
+        )}
       </Form>
     </Panel>
   );
@@ -74,6 +80,7 @@ export function UnlockForm({
         <button type="submit" class="primary">
           Unlock
         </button>
+        <small>New alerts arrive only after the unlock.</small>
         <small>Forgot it? Sign in again and choose a new one. Your decisions are kept.</small>
       </Form>
     </Panel>

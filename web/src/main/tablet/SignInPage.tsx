@@ -1,6 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { Field, Form, Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
+import { NoticeSlot, NoticeTray } from "../shared/NoticeTray";
 import { SingleSignOnButton } from "../shared/singleSignOn";
 import { UnlockForm, type UnlockProps } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
@@ -45,19 +46,21 @@ export function SignInPage(props: {
   const explanation = explainSession(session);
   return (
     <main class="sign-in stack">
-      {props.warnings}
+      <NoticeTray>{props.warnings}</NoticeTray>
       {session.status === "locked" && (
         <UnlockForm clinicianId={session.clinicianId} {...props.unlocking} />
       )}
       <Panel title="Cireda Ledger tablet">
-        {explanation && <Notice tone="warning">{explanation}</Notice>}
-        {unsentCount > 0 && (
-          <Notice tone="info">
-            Kept, and sent{" "}
-            {session.status === "locked" ? lockedCondition : "after the next sign-in"}:{" "}
-            {formatSealedCount(unsentCount)}.
-          </Notice>
-        )}
+        <NoticeSlot key={session.status}>
+          {explanation && <Notice tone="warning">{explanation}</Notice>}
+          {unsentCount > 0 && (
+            <Notice tone="info">
+              Kept, and sent{" "}
+              {session.status === "locked" ? lockedCondition : "after the next sign-in"}:{" "}
+              {formatSealedCount(unsentCount)}.
+            </Notice>
+          )}
+        </NoticeSlot>
         <SingleSignOnButton kind="device" deviceId={session.deviceId} />
         <Form
           layout="stack"

@@ -1,4 +1,3 @@
-import { useEffect, useState } from "preact/hooks";
 import { Notice } from "../shared/components";
 import { FactChanges } from "../shared/FactChanges";
 import { explainVerdict, formatLabel, isDecisionKind } from "../shared/format";
@@ -12,9 +11,6 @@ import {
 import { countChanges, ERASED_SUMMARY } from "./recalls";
 import type { ActiveState } from "./state";
 import { updateSession } from "./storage";
-
-/** Longer than a double tap, whose second half would land on the notice that has moved up. */
-const SETTLE_DELAY_MS = 800;
 
 export function explainUndermining({ action, cause, facts }: DecisionNotice): string {
   if (!isDecisionKind(action.kind)) {
@@ -114,22 +110,11 @@ function NoticeText({ notice }: { notice: DecisionNotice }) {
 export function UnreadNotices({ onRead, ...props }: NoticeProps & { onRead(): void }) {
   const { session } = props.state;
   const { recalls } = session.data;
-  const notices = listUnread(props.state);
   const { decisions, findingsByMember } = groupUnread(props.state);
-  const keys = [
-    ...recalls.map(({ packageId }) => packageId),
-    ...notices.map(formatNoticeKey),
-  ].join();
-  const [settledKeys, setSettledKeys] = useState(keys);
-  useEffect(() => {
-    const timer = setTimeout(() => setSettledKeys(keys), SETTLE_DELAY_MS);
-    return () => clearTimeout(timer);
-  }, [keys]);
 
   const renderReadButton = (markRead: (state: ActiveState) => void) => (
     <button
       type="button"
-      disabled={keys !== settledKeys}
       onClick={({ detail: tapCount }) =>
         tapCount < 2 && updateSession(session, markRead).then(onRead)
       }

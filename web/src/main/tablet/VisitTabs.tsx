@@ -9,6 +9,7 @@ import {
 } from "../shared/chart";
 import { Notice } from "../shared/components";
 import { formatFactValue } from "../shared/format";
+import { NoticeSlot } from "../shared/NoticeTray";
 import type { Schemas } from "../shared/schemas";
 import { type ClockReading, explainAging } from "./clock";
 import { AllergyForm, DrugAnswer, DrugForm, OwnFindings, VitalsForm } from "./FindingForms";
@@ -35,12 +36,14 @@ function AllergyLine({
   section,
   aging,
   findings,
+  isRetracted,
 }: {
   section: Schemas["ChartSection"];
   aging: string | null;
   findings: OwnFinding[];
+  isRetracted(item: Schemas["ChartItem"]): boolean;
 }) {
-  const { certain, inReview, denials } = listAllergens(section, findings);
+  const { certain, inReview, denials } = listAllergens(section, findings, isRetracted);
   const hasGaps = !!explainGaps(section, aging);
   return certain.length + inReview.length > 0 ? (
     <p class="allergy-line critical">
@@ -78,6 +81,10 @@ export function VisitTabs({
     name,
     section: chart[name],
     aging: explainAging(chart[name], payload, clock),
+    isRetracted: ({ author, recordId, disputed }: Schemas["ChartItem"]) =>
+      !disputed &&
+      author === session.clinicianId &&
+      !recorder.findings.some(({ observation }) => observation.recordId === recordId),
   });
   const findAnswer = (group: ChartGroup) =>
     findDrugAnswer(group, recorder.findings, session.clinicianId, getTimeMs());
@@ -104,11 +111,15 @@ export function VisitTabs({
           </button>
         ))}
       </div>
-      <div class="stack" role="tabpanel">
-        {tab === "Advice" && recorder.findings.some(({ isUnsent }) => isUnsent) && (
-          <Notice tone="warning">
-            The rules have not seen your unsent findings. Sync to have them checked.
-          </Notice>
+      <div class="stack" role="tabpanel" key={tab}>
+        {tab === "Advice" && (
+          <NoticeSlot>
+            {recorder.findings.some(({ isUnsent }) => isUnsent) && (
+              <Notice tone="warning">
+                The rules have not seen your unsent findings. Sync to have them checked.
+              </Notice>
+            )}
+          </NoticeSlot>
         )}
         {tab === "Advice" && children}
         {tab === "Medications" && (
@@ -139,7 +150,7 @@ export function VisitTabs({
         {tab === "Allergies" && (
           <>
             <ChartPanel {...getPanelProps("allergies")} />
-            <AllergyForm recorder={recorder} />
+            <AllergyForm recorder={recorder} section={chart.allergies} />
             <OwnFindings type="allergy" recorder={recorder} />
           </>
         )}

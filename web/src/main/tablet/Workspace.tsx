@@ -2,12 +2,14 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { Badge, Form } from "../shared/components";
 import { formatCount, formatDuration } from "../shared/format";
+import { NoticeTray, openNoticeTray } from "../shared/NoticeTray";
 import { isPastRetention, readClock } from "./clock";
 import { OrphanedDraft } from "./DecisionForm";
 import { DecisionHistory } from "./DecisionHistory";
 import { OrphanedFindingDraft } from "./DraftNotices";
 import { saveInBackground, useDrafts, useSelection } from "./drafts";
 import { hasContent, isDraftOf } from "./findingDrafts";
+import { listEndedReviews } from "./findings";
 import { useNewAlerts } from "./newAlerts";
 import { PackageView } from "./PackageView";
 import type { MemberPackage } from "./packages";
@@ -32,6 +34,7 @@ interface Props {
   /** The stored packages whose signature holds. */
   packages: MemberPackage[];
   syncStatus: SyncStatus;
+  areAlertsInterrupted: boolean;
   warnings: ComponentChildren;
   isStoragePersistent: boolean;
   requestSync(): void;
@@ -62,9 +65,8 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
   const { download } = session;
   const deviceTimeMs = useDeviceTime();
   const main = useRef<HTMLElement>(null);
-  const screen = useRef<HTMLDivElement>(null);
   // A new key of the member's view selects its advice.
-  const [alertOpenCount, setAlertOpenCount] = useState(0);
+  const [adviceOpenCount, setAdviceOpenCount] = useState(0);
   const [drafts, saveDraft] = useDrafts(state);
   const [selection, saveSelection] = useSelection(session);
   const clock = download && readClock(download.clock, deviceTimeMs, localStorage);
@@ -120,9 +122,20 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
     }
   }, [mustErase]);
 
+  const hasEndedReviews = listEndedReviews(packages, ownEntries).length > 0;
+  useEffect(() => {
+    if (hasEndedReviews) {
+      void updateSession(session, (current) => {
+        for (const entry of listEndedReviews(packages, listOwnEntries(current))) {
+          entry.hasReviewEnded = true;
+        }
+      }).catch(() => {});
+    }
+  }, [hasEndedReviews]);
+
   function openScreen(memberId?: string, visitId?: string) {
     saveSelection(memberId, visitId);
-    screen.current?.scrollIntoView();
+    main.current?.scrollIntoView();
   }
 
   function discardFindingDraft({ memberId, packageId }: FindingDraft) {
@@ -133,9 +146,9 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
     }));
   }
 
-  function openAlert(memberId: string) {
+  function openAdvice(memberId: string) {
     markAlertsSeen(memberId);
-    setAlertOpenCount(alertOpenCount + 1);
+    setAdviceOpenCount((count) => count + 1);
     openScreen(memberId);
   }
 
@@ -150,41 +163,52 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
     <>
       <header class="app-bar">
         <span class="brand">Cireda Ledger</span>
-        <span class="fill muted">
-          {clock ? `Downloaded ${formatDuration(clock.ageMs)} ago` : "Nothing downloaded"}
-        </span>
-        {newAlert && (
-          <span role="alert">
-            <button type="button" class="critical" onClick={() => openAlert(newAlert.memberId)}>
-              New critical advice: {newAlert.member.name || newAlert.memberId}
-              {newAlerts.length > 1 && ` and ${newAlerts.length - 1} more`}
-            </button>
+        <div class="sync-state">
+          <small>
+            {clock ? `Downloaded ${formatDuration(clock.ageMs)} ago` : "Nothing downloaded"}
+          </small>
+          <span role="status">
+            <Badge tone={pendingCount > 0 ? "info" : "neutral"}>
+              {formatUnsent(pendingCount, countUnsentFindings(state))} to send
+            </Badge>
           </span>
-        )}
-        {unreadCount > 0 && (
-          <button type="button" class="critical" onClick={() => main.current?.scrollIntoView()}>
-            {formatCount(unreadCount, "notice")} to read
+        </div>
+        <div class="bar-slot">
+          {newAlert ? (
+            <div role="alert">
+              <button type="button" class="critical" onClick={() => openAdvice(newAlert.memberId)}>
+                New critical advice: {newAlert.member.name || newAlert.memberId}
+                {newAlerts.length > 1 && ` and ${newAlerts.length - 1} more`}
+              </button>
+            </div>
+          ) : (
+            props.areAlertsInterrupted &&
+            !session.worksOffline && <small role="status">New alerts are not arriving</small>
+          )}
+        </div>
+        <div class="bar-slot">
+          {unreadCount > 0 && (
+            <button type="button" class="critical" onClick={openNoticeTray}>
+              {formatCount(unreadCount, "notice")} to read
+            </button>
+          )}
+        </div>
+        <div class="row commands">
+          <button type="button" onClick={() => setWorksOffline(!session.worksOffline)}>
+            {session.worksOffline ? "Go online" : "Work offline"}
           </button>
-        )}
-        <span role="status">
-          <Badge tone={pendingCount > 0 ? "info" : "neutral"}>
-            {formatUnsent(pendingCount, countUnsentFindings(state))} to send
-          </Badge>
-        </span>
-        <button type="button" onClick={() => setWorksOffline(!session.worksOffline)}>
-          {session.worksOffline ? "Go online" : "Work offline"}
-        </button>
-        <button
-          type="button"
-          class="primary"
-          disabled={session.worksOffline || syncStatus.isRunning}
-          onClick={requestSync}
-        >
-          Sync now
-        </button>
-        <button type="button" onClick={lockAllTabs}>
-          Lock
-        </button>
+          <button
+            type="button"
+            class="primary"
+            disabled={session.worksOffline || syncStatus.isRunning}
+            onClick={requestSync}
+          >
+            Sync now
+          </button>
+          <button type="button" onClick={lockAllTabs}>
+            Lock
+          </button>
+        </div>
       </header>
       <div class="workspace">
         <nav class="stack" aria-label="Visits">
@@ -216,46 +240,46 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
           )}
         </nav>
         <main class="stack" ref={main}>
-          {props.warnings}
-          <SyncWarnings
-            state={state}
-            syncStatus={syncStatus}
-            invalidCount={(download?.packages.length ?? 0) - props.packages.length}
-          />
-          <UnreadNotices state={state} onOpenMember={openScreen} onRead={requestSync} />
-          {orphanedDrafts.map((draft) => (
-            <OrphanedDraft
-              key={draft.recommendationId}
-              draft={draft}
-              onDiscard={() => saveDraft(draft.recommendationId)}
+          {selected && clock ? (
+            <PackageView
+              key={adviceOpenCount}
+              session={session}
+              lastDownload={download.clock}
+              payload={selected.payload}
+              ownEntries={ownEntries}
+              clock={clock}
+              drafts={drafts}
+              onDraftChange={saveDraft}
+              onQueued={requestSync}
             />
-          ))}
-          {orphanedFindingDrafts.map((draft) => (
-            <OrphanedFindingDraft
-              key={draft.packageId}
-              draft={draft}
-              onDiscard={() => discardFindingDraft(draft)}
-            />
-          ))}
-          <div class="stack screen" ref={screen}>
-            {selected && clock ? (
-              <PackageView
-                key={alertOpenCount}
-                session={session}
-                lastDownload={download.clock}
-                payload={selected.payload}
-                ownEntries={ownEntries}
-                clock={clock}
-                drafts={drafts}
-                onDraftChange={saveDraft}
-                onQueued={requestSync}
-              />
-            ) : (
-              <DecisionHistory state={state} onOpenMember={openScreen} />
-            )}
-          </div>
+          ) : (
+            <DecisionHistory state={state} onOpenMember={openAdvice} />
+          )}
         </main>
       </div>
+      <NoticeTray>
+        {props.warnings}
+        <SyncWarnings
+          state={state}
+          syncStatus={syncStatus}
+          invalidCount={(download?.packages.length ?? 0) - props.packages.length}
+        />
+        <UnreadNotices state={state} onOpenMember={openAdvice} onRead={requestSync} />
+        {orphanedDrafts.map((draft) => (
+          <OrphanedDraft
+            key={draft.recommendationId}
+            draft={draft}
+            onDiscard={() => saveDraft(draft.recommendationId)}
+          />
+        ))}
+        {orphanedFindingDrafts.map((draft) => (
+          <OrphanedFindingDraft
+            key={draft.packageId}
+            draft={draft}
+            onDiscard={() => discardFindingDraft(draft)}
+          />
+        ))}
+      </NoticeTray>
     </>
   );
 }

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import type { OutboxEntry } from "./outbox";
 import { ERASED_SUMMARY } from "./recalls";
 import {
@@ -16,6 +16,16 @@ export function replaceDraft(drafts: Draft[], recommendationId: string, draft?: 
 
 export function getDraftId({ draftId, packageId, recommendationId }: Draft): string {
   return draftId ?? JSON.stringify([packageId, recommendationId]);
+}
+
+/** Tabs that open the form after the same decision share its id, so that only one can save it. */
+export function getNextDraftId(recommendationId: string, ownEntries: OutboxEntry[]): string {
+  const last = ownEntries.findLast(({ action }) => action.recommendationId === recommendationId);
+  return JSON.stringify([recommendationId, last?.action.occurredAt, last?.action.sequence]);
+}
+
+function hasText({ note, overrideReason }: Draft): boolean {
+  return !!(note || overrideReason);
 }
 
 export function collectSavedDraftIds(entries: OutboxEntry[]): Set<string> {
@@ -61,6 +71,19 @@ export function useDrafts(state: ActiveState) {
 
   const savedIds = collectSavedDraftIds(listOwnEntries(state));
   const unsaved = drafts.filter((draft) => !savedIds.has(getDraftId(draft)));
+  // Another tab overwrites a stored draft when it opens or cancels the same form.
+  const isStored = ({ recommendationId }: Draft) =>
+    session.data.drafts.some(
+      (stored) => stored.recommendationId === recommendationId && hasText(stored),
+    );
+  const unstored = unsaved.find((draft) => hasText(draft) && !isStored(draft));
+  useEffect(() => {
+    if (unstored) {
+      saveInBackground(session, (data) => ({
+        drafts: replaceDraft(data.drafts, unstored.recommendationId, unstored),
+      }));
+    }
+  }, [unstored]);
   return [unsaved.map(applyRecall), saveDraft] as const;
 }
 

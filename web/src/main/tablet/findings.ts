@@ -1,5 +1,11 @@
 import VITAL_SIGNS from "../../../../protocol/src/main/resources/vital-signs.json";
-import { type ChartGroup, findSubject, hasSameSubject, listGroups } from "../shared/chart";
+import {
+  type ChartGroup,
+  findSubject,
+  hasDisagreement,
+  hasSameSubject,
+  listGroups,
+} from "../shared/chart";
 import { findDisplay, formatFactName } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import type { OutboxEntry } from "./outbox";
@@ -133,7 +139,9 @@ export function parseVitals(getText: (name: string) => string): Observation[] {
 /** Keeps the id by which the cluster finds a retracted finding, and what describes it. */
 function toReference(item: Observation): Observation {
   const { recordId, type, system, code, display, value, unit, negated, validFrom } = item;
-  return { recordId, type, system, code, display, value, unit, negated, validFrom };
+  const { directions, qualifiers } = item;
+  const description = { display, value, unit, negated, directions, qualifiers, validFrom };
+  return { recordId, type, system, code, ...description };
 }
 
 /** An action's observation has no id, because its sequence can change until it is saved. */
@@ -180,6 +188,29 @@ function isOmittedNegation(observation: Observation, { chart }: MemberPackage): 
   );
 }
 
+/** Whether the verdict of `entry` sent it to review, and no package has shown that review's end. */
+function mayAwaitReview({ result, hasReviewEnded }: OutboxEntry): boolean {
+  return (result?.outcome === "conflict" || result?.reason === "unknownPackage") && !hasReviewEnded;
+}
+
+/** A section stays flagged until its reviews are resolved, but other records can flag it again. */
+function showsReviewEnd(payload: MemberPackage, { action, result }: OutboxEntry): boolean {
+  return (
+    !!action.observation &&
+    !!result &&
+    action.memberId === payload.memberId &&
+    result.systemTime <= payload.systemTime &&
+    !payload.chart?.[SECTIONS_BY_TYPE[action.observation.type]].incomplete
+  );
+}
+
+/** Lists the entries whose `hasReviewEnded` is to be set. */
+export function listEndedReviews(packages: MemberPackage[], entries: OutboxEntry[]): OutboxEntry[] {
+  return entries.filter(
+    (entry) => mayAwaitReview(entry) && packages.some((payload) => showsReviewEnd(payload, entry)),
+  );
+}
+
 /** Joins the chart with the actions that the package does not reflect. Oldest first. */
 export function listOwnFindings(
   payload: MemberPackage,
@@ -195,21 +226,17 @@ export function listOwnFindings(
       isUnsent: false,
       isInReview: !!item.disputed,
     }));
-  for (const { deviceId, action, result, summary } of ownEntries) {
+  for (const entry of ownEntries) {
+    const { deviceId, action, result, summary } = entry;
     const { memberId, packageId = "", kind, observation } = action;
-    if (!observation || memberId !== payload.memberId) {
+    // What a change of identity has erased may name another person's drug or allergy.
+    if (!observation || memberId !== payload.memberId || summary === ERASED_SUMMARY) {
       continue;
     }
     const isLater = !result || result.systemTime > payload.systemTime;
-    // The section stays flagged until the action's review is resolved.
-    const isInReview =
-      (result?.outcome === "conflict" || result?.reason === "unknownPackage") &&
-      (isLater || !!payload.chart?.[SECTIONS_BY_TYPE[observation.type]].incomplete);
+    const isInReview = mayAwaitReview(entry) && !showsReviewEnd(payload, entry);
     // Its author may still retract it.
-    const isOmitted =
-      result?.outcome === "applied" &&
-      summary !== ERASED_SUMMARY &&
-      isOmittedNegation(observation, payload);
+    const isOmitted = result?.outcome === "applied" && isOmittedNegation(observation, payload);
     if (!isInReview && !isOmitted && !(isLater && result?.outcome !== "rejected")) {
       continue;
     }
@@ -225,6 +252,92 @@ export function listOwnFindings(
     }
   }
   return findings.sort((a, b) => parseStartMs(a.observation) - parseStartMs(b.observation));
+}
+
+/** Whether a chart would show only the later of two findings. */
+function isSameStatement(first: Observation, second: Observation): boolean {
+  const formatKey = ({
+    type,
+    system,
+    code,
+    display,
+    negated,
+    directions,
+    qualifiers,
+  }: Observation) =>
+    JSON.stringify([type, system, code, display, !!negated, directions || "", qualifiers ?? []]);
+  return first.type !== "vital" && formatKey(first) === formatKey(second);
+}
+
+/**
+ * Lists the saved copies that `finding` hides in the chart, and that would take its place once it is
+ * retracted. An answer about a drug at an earlier visit is no copy.
+ */
+export function listHiddenCopies(
+  finding: OwnFinding,
+  shown: OwnFinding[],
+  { memberId, packageId }: MemberPackage,
+  ownEntries: OutboxEntry[],
+): OwnFinding[] {
+  const copies: OwnFinding[] = [];
+  for (const { deviceId, action, result, summary } of ownEntries) {
+    const { kind, observation, sequence } = action;
+    if (!observation || action.memberId !== memberId || summary === ERASED_SUMMARY) {
+      continue;
+    }
+    if (kind === "retract") {
+      const index = copies.findIndex((copy) => isSameFinding(copy.observation, observation));
+      copies.splice(index, index < 0 ? 0 : 1);
+    } else if (result?.outcome === "applied" && isSameStatement(observation, finding.observation)) {
+      const reference = toReference({ ...observation, recordId: `${deviceId}/${sequence}` });
+      copies.push({ observation: reference, packageId, isUnsent: false, isInReview: false });
+    }
+  }
+  const startMs = parseStartMs(finding.observation);
+  // An unsent finding hides nothing yet, and the copy before it has its own line.
+  return copies.filter(
+    ({ observation }) =>
+      !finding.isUnsent &&
+      !shown.some((other) => other.observation.recordId === observation.recordId) &&
+      parseStartMs(observation) <= startMs &&
+      (observation.type === "allergy" || parseStartMs(observation) > startMs - VISIT_DURATION_MS),
+  );
+}
+
+/** Whether `allergy` would only hide an equal finding of its author, which no record contradicts. */
+export function isRepeatedAllergy(
+  allergy: Observation,
+  section: Schemas["ChartSection"],
+  findings: OwnFinding[],
+): boolean {
+  return (
+    findings.some(
+      ({ observation, isInReview }) => !isInReview && isSameStatement(observation, allergy),
+    ) &&
+    !listGroups(section).some(
+      (group) => group.some((item) => hasSameSubject(item, allergy)) && hasDisagreement(group),
+    )
+  );
+}
+
+/** Lists the summaries of the unsent stops and retractions that concern the cited evidence. */
+export function listSupersedingFindings(
+  { supporting }: Schemas["Recommendation"],
+  memberId: string,
+  ownEntries: OutboxEntry[],
+): string[] {
+  return ownEntries
+    .filter(
+      ({ action: { kind, observation, ...action }, result }) =>
+        !result &&
+        action.memberId === memberId &&
+        observation &&
+        (kind === "retract" || observation.negated) &&
+        supporting.some(
+          ({ system, code }) => system === observation.system && code === observation.code,
+        ),
+    )
+    .map(({ action, summary }) => (action.kind === "retract" ? `Retract: ${summary}` : summary));
 }
 
 /**
@@ -328,9 +441,10 @@ function statesNoAllergy(item: Observation | Schemas["ChartItem"]): boolean {
 export function listAllergens(
   section: Schemas["ChartSection"],
   findings: OwnFinding[],
+  isRetracted: (item: Schemas["ChartItem"]) => boolean = () => false,
 ): { certain: string[]; inReview: string[]; denials: string[] } {
   const statements = [
-    ...listGroups(section)
+    ...listGroups({ ...section, items: section.items.filter((item) => !isRetracted(item)) })
       .filter((group) => group.some(({ negated }) => !negated))
       .map((group) => ({
         item: findSubject(group),

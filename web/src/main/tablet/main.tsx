@@ -2,6 +2,7 @@ import { render } from "preact";
 import { Notice } from "../shared/components";
 import { setReaderDevice } from "../shared/format";
 import { retryRequest } from "../shared/http";
+import { NoticeTray } from "../shared/NoticeTray";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { takeProviderRedirect } from "../shared/singleSignOn";
 import { watchIdleTime } from "./idleLock";
@@ -24,6 +25,7 @@ import { countUnsent, isActive, type TabletState } from "./state";
 import { setPassphraseKey, watchState } from "./storage";
 import { verifyStoredPackages } from "./storedPackages";
 import { syncTablet } from "./sync";
+import { guardMovedButtons } from "./tapGuard";
 import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
@@ -41,7 +43,7 @@ let isStoragePersistent = true;
 const warnings = new Map<"link" | "offline" | "storage" | "error", string | undefined>();
 
 const scheduler = new SyncScheduler(syncTablet, (status) => {
-  // The previous failure stays on screen during a retry, so that the layout does not jump.
+  // The previous failure stays on screen during a retry.
   syncStatus = status.isRunning ? { ...syncStatus, isRunning: true } : status;
   if (!status.isRunning) {
     void checkOfflineSafety();
@@ -49,7 +51,7 @@ const scheduler = new SyncScheduler(syncTablet, (status) => {
   renderApp();
 });
 
-const news = new NewsListener(() => scheduler.requestSync());
+const news = new NewsListener(() => scheduler.requestSync(), renderApp);
 
 function App() {
   const notices = [...warnings].map(
@@ -70,11 +72,12 @@ function App() {
   if (owner) {
     return (
       <main class="sign-in stack">
-        {notices}
+        <NoticeTray>{notices}</NoticeTray>
         <NewPassphraseForm
           key={accepted?.token}
           clinicianId={owner.clinicianId}
           onSubmit={completeSignIn}
+          onCancel={accepted && cancelSignIn}
         />
       </main>
     );
@@ -85,6 +88,7 @@ function App() {
       state={{ ...state, session }}
       packages={packages}
       syncStatus={syncStatus}
+      areAlertsInterrupted={news.isInterrupted}
       warnings={notices}
       isStoragePersistent={isStoragePersistent}
       requestSync={() => scheduler.requestSync()}
@@ -156,6 +160,11 @@ function discardUnfinishedSignIn(): void {
   }
 }
 
+function cancelSignIn(): void {
+  setAccepted(undefined);
+  renderApp();
+}
+
 async function completeSignIn(passphrase: string): Promise<void> {
   const completed = accepted;
   await choosePassphrase(passphrase, completed);
@@ -207,6 +216,7 @@ watchIdleTime(() => {
   discardUnfinishedSignIn();
   void setPassphraseKey();
 });
+guardMovedButtons();
 discardUnfinishedSignIn();
 watchState({ onChange: showState, onUnavailable: (message) => void showState(undefined, message) });
 void sendPendingRevocations();

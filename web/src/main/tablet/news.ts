@@ -13,7 +13,20 @@ export class NewsListener {
   #downloadTime = "";
   #controller = new AbortController();
 
-  constructor(private readonly onNews: () => void) {}
+  /** Whether the last two polls have failed, so that a new alert would not be signalled. */
+  isInterrupted = false;
+
+  constructor(
+    private readonly onNews: () => void,
+    private readonly onInterruptionChange: () => void,
+  ) {}
+
+  #setInterrupted(isInterrupted: boolean): void {
+    if (isInterrupted !== this.isInterrupted) {
+      this.isInterrupted = isInterrupted;
+      this.onInterruptionChange();
+    }
+  }
 
   /** Listens for news after the last download of `session`. Each download is signalled at most once. */
   setSession(session?: ActiveSession): void {
@@ -48,12 +61,19 @@ export class NewsListener {
         headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
         body: JSON.stringify({
           after,
-          waitSeconds: MAX_POLL_SECONDS - Math.floor(Math.random() * 10),
+          // An early reply shows that the interruption has ended.
+          waitSeconds: this.isInterrupted ? 1 : MAX_POLL_SECONDS - Math.floor(Math.random() * 10),
         }),
         signal: AbortSignal.any([signal, AbortSignal.timeout(REPLY_TIMEOUT_MS)]),
       })
         .then((response) => response.json())
         .catch(() => null);
+      if (!signal.aborted) {
+        this.#setInterrupted(
+          typeof reply?.news !== "boolean" &&
+            (this.isInterrupted || maxDelayMs > FIRST_RECONNECT_DELAY_MS),
+        );
+      }
       const hasNews = reply?.news === true || reply?.code === "unauthenticated";
       if (hasNews && after === this.#downloadTime) {
         controller.abort();

@@ -18,6 +18,8 @@ export interface OutboxEntry extends Details {
   draftIds?: string[];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
+  /** Whether a later package has shown that this finding no longer awaits review. */
+  hasReviewEnded?: boolean;
   /** The action's other fields under the cluster's public key, for an upload without its author. */
   sealedAction?: { ciphertext: string; sealingKey: string; provesAuthor: boolean };
   /** The whole entry under its author's data key. Present while the entry is sealed. */
@@ -134,6 +136,7 @@ export function rewindOutbox(
       action,
       result: undefined,
       isRead: false,
+      hasReviewEnded: false,
       isUndelivered: false,
     });
   }

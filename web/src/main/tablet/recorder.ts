@@ -11,7 +11,7 @@ import {
   removeSavedFields,
   UNIT_SUFFIX,
 } from "./findingDrafts";
-import { listOwnFindings, type Observation, type Recorder } from "./findings";
+import { listHiddenCopies, listOwnFindings, type Observation, type Recorder } from "./findings";
 import { appendEntry, type OutboxEntry } from "./outbox";
 import type { MemberPackage } from "./packages";
 import { type ActiveSession, type ActiveState, type FindingDraft, getOutbox } from "./state";
@@ -38,6 +38,7 @@ export function useRecorder(
     },
   );
   const draft = removeSavedFields(typed, collectSavedDraftIds(ownEntries));
+  const findings = listOwnFindings(payload, ownEntries, session.clinicianId);
 
   function appendFinding(
     state: ActiveState,
@@ -64,7 +65,7 @@ export function useRecorder(
   }
 
   return {
-    findings: listOwnFindings(payload, ownEntries, session.clinicianId),
+    findings,
     draft,
     units: session.data.units ?? {},
     listOutdatedNames: (names) => listOutdatedNames(draft, names, getTimeMs()),
@@ -114,10 +115,13 @@ export function useRecorder(
       setTyped(clearForm);
       onQueued();
     },
-    async retractFinding({ packageId, observation }) {
-      await updateSession(session, (state) =>
-        appendFinding(state, "retract", packageId, observation),
-      );
+    async retractFinding(finding) {
+      const copies = listHiddenCopies(finding, findings, payload, ownEntries);
+      await updateSession(session, (state) => {
+        for (const { packageId, observation } of [finding, ...copies]) {
+          appendFinding(state, "retract", packageId, observation);
+        }
+      });
       onQueued();
     },
   };
