@@ -4,7 +4,7 @@ import { after, describe, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { openCaseload } from "./caseload";
-import { checkLayout, launchBrowser, saveScreenshot } from "./demo";
+import { checkLayout, launchBrowser, openConsole, saveScreenshot } from "./demo";
 import { clickButton, waitForAssertion, waitForSync, waitForText, waitUntilIdle } from "./pages";
 import { editState, readState } from "./passphrase";
 
@@ -58,7 +58,7 @@ function measureControls(tablet: Page): Promise<string[]> {
     .evaluateAll((controls) =>
       controls.map((control) => {
         const { x, y } = control.getBoundingClientRect();
-        return `${control.textContent} at ${x}, ${y}`;
+        return `${control.textContent} at ${x}, ${control.closest("header") ? y : y + scrollY}`;
       }),
     );
 }
@@ -71,6 +71,8 @@ describe("a visit's findings", { concurrency: 2 }, () => {
         "Medications",
       );
       await tablet.setViewportSize({ width, height: 1100 });
+      // The resize event precedes the next frame.
+      await tablet.evaluate(() => new Promise(requestAnimationFrame));
       const expected = await measureControls(tablet);
 
       link.setConnected(false);
@@ -229,6 +231,20 @@ describe("a visit's findings", { concurrency: 2 }, () => {
       actions.map(({ note }) => note),
       ["Called the prescriber"],
     );
+  });
+
+  test("a confidential record has its label on the tablet and in the console", async (context) => {
+    const { tablet, id, sendFacts, syncTablet } = await openVisit(context, "Medications");
+    const securityLabels = ["42CFRPart2", "R"];
+    await sendFacts("pharmacy", { ...createFill("351266", "Buprenorphine"), securityLabels });
+    await syncTablet();
+    const label = "Confidential: 42 CFR Part 2, restricted";
+
+    await waitForText(tablet.getByRole("region", { name: "Buprenorphine" }), label);
+    await checkLayout(tablet, "tablet-confidential");
+    const page = await openConsole(context, browser, "auditor", `members/${id}`);
+    await waitForText(page.getByRole("region", { name: "Timeline" }), label);
+    await checkLayout(page, "console-confidential");
   });
 
   test("the top bar says while new alerts do not arrive", async (context) => {

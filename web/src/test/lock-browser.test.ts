@@ -373,3 +373,31 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
     assert.doesNotMatch(await dumpStorage(tablet), /Berger/);
   });
 });
+
+for (const isLocked of [true, false]) {
+  test(`an expiry that passes offline ends the access, locked: ${isLocked}`, async (context) => {
+    const { tablet, card, link, id, callApi, getTime } = await openCaseload(context, browser);
+    const setExpiry = (hours: number) =>
+      callApi("/v1/devices", { deviceId: id, clinicianId: id, expiresAt: getTime(hours) });
+    await setExpiry(0.1);
+    await waitForSync(tablet, () => clickButton(tablet, "Sync now"));
+    link.setConnected(false);
+    await (isLocked ? lockTablet : stopUnlocking)(tablet);
+
+    // Less than the idle time after which the app locks anyway.
+    await tablet.clock.setFixedTime(Date.now() + 7 * 60_000);
+
+    await waitForText(tablet, "Your access has expired");
+    await waitForState(tablet, ({ outboxes }) => outboxes[0]?.accessDeadlineMs === 0);
+    await tablet.clock.setFixedTime(Date.now());
+    await unlockTablet(tablet);
+    await tablet.getByRole("alert").getByText("Your access has expired").waitFor();
+    await saveScreenshot(tablet, "tablet-expired");
+    await setExpiry(2);
+    link.setConnected(true);
+    await tablet.evaluate(() => dispatchEvent(new Event("online")));
+    await waitForState(tablet, ({ outboxes }) => !!outboxes[0]?.accessDeadlineMs);
+    await unlockTablet(tablet);
+    await card.waitFor();
+  });
+}

@@ -15,8 +15,10 @@ import {
   clickButton,
   dumpStorage,
   lockTablet,
+  syncUntilVisible,
   TIMEOUT_MS,
   unlockTablet,
+  waitForAssertion,
   waitForSync,
   waitForText,
   waitUntilIdle,
@@ -326,4 +328,31 @@ test("a locked tablet sends its lost action behind one that no tablet retains", 
   await waitForSync(tablet, () => unlockTablet(tablet));
   await waitForText(tablet, "2 notices to read");
   assert.deepEqual(await ownCluster.listNotes("ann"), ["retained"]);
+});
+
+test("a lost handover's actions keep their author, who resends them", async (context) => {
+  const ownCluster = new TestCluster();
+  const openProfile = await launchForRestores(context, ownCluster);
+  const tablet = await openProfile();
+  await ownCluster.createCaseload("bob");
+  await ownCluster.registerDevice("shared", "ann");
+  await ownCluster.createBackup();
+  await ownCluster.signIn(tablet, "shared", "bob");
+  await waitForSync(tablet, () => recordDecision(tablet, "lost"));
+  await tablet.goto("about:blank");
+  await ownCluster.restoreBackup();
+
+  await ownCluster.signIn(tablet, "shared", "bob");
+
+  await waitForAssertion(async () => {
+    const actions = await ownCluster.listActions("bob");
+    assert.deepEqual(
+      actions.map(({ note, clinicianId }) => [note, clinicianId]),
+      [["lost", "bob"]],
+    );
+  });
+  const second = await openProfile();
+  await ownCluster.signIn(second, "second", "bob");
+  await syncUntilVisible(second.getByText("Rejected: your decision for bob was not applied"));
+  await waitForText(second, /You chose to accept “Advice of the rule [a-z-]+”/);
 });

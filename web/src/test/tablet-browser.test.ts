@@ -307,11 +307,11 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await card.getByLabel("Reason").fill("Nephrology agrees");
     await sendEgfr(2, 19);
     await clickButton(tablet, "Sync now");
-    await waitForText(card, "changed while you were deciding");
+    await waitForText(tablet, "changed while you were deciding");
     assert.equal(await card.getByLabel("Reason").inputValue(), "Nephrology agrees");
     assert(await card.getByRole("button", { name: "Confirm dismiss" }).isDisabled());
     await saveScreenshot(tablet, "tablet-draft");
-    await clickButton(card, "I have read version 2");
+    await clickButton(tablet, "I have read version 2");
     await card.getByRole("button", { name: "Confirm dismiss", disabled: false }).waitFor();
     await sendEgfr(3, 74);
     await clickButton(tablet, "Sync now");

@@ -2158,6 +2158,7 @@ components:
         lastSyncAt: {type: [string, "null"], description: "A system time."}
         heldMemberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members whose packages its last sync received, or listed as held."}
         decidedMemberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of its actions in the 30 days before that sync, which tablets retain."}
+        noticeMemberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of its clinicians' notices that were unread at some time while they synced it. Absent as of a release before 0.6.0."}
     Provider:
       type: object
       properties:
@@ -2287,6 +2288,7 @@ components:
       required: [clinicianId, storageKey, authorKey, relayGrant, uploadGrant]
       properties:
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+        tokenExpiresAt: {$ref: "#/components/schemas/Time"}
         authorKey: {type: string, description: "Proves that this clinician sealed an action."}
         uploadGrant: {type: string, description: "Uploads this device's sealed actions without a token, until a revocation."}
         clinicianId: {$ref: "#/components/schemas/Id"}
@@ -2319,6 +2321,7 @@ components:
       required: [acknowledgedThrough, recalls]
       properties:
         acknowledgedThrough: {type: integer}
+        tokenExpiresAt: {$ref: "#/components/schemas/Time", description: "Present if the grant's token is valid and expires."}
         accessEnded: {enum: [expired, reassigned], description: "The grant's token no longer downloads. Erase the packages."}
         recalls:
           description: Of sealedPackages. Apply them before showing a patient.
@@ -2363,6 +2366,9 @@ components:
         choice:
           enum: [keep, withdraw]
           description: Only for a dispute. Applies to `readingIds`, and its opposite to the other readings. Without it, all stay effective; it is required if they belong to several patients.
+        vitalStatus:
+          enum: [alive, deceased]
+          description: Required, and only allowed, if the item has `disputesDeath` and its member is recorded as deceased. `alive` removes the death.
         readingIds:
           description: Required to withdraw if there are several readings. An id that is no longer current is refused.
           type: array
@@ -2434,6 +2440,7 @@ components:
       required: [factCount, recordsDeath, changes]
       properties:
         factCount: {type: integer, description: The effective facts that the member would gain.}
+        statedDistinct: {type: boolean, description: Present if a steward has stated that the two members are different people.}
         recordsDeath: {type: boolean, description: The member would become deceased.}
         changes: {type: array, items: {$ref: "#/components/schemas/RuleChange"}}
     MatchCounts:
@@ -2466,6 +2473,7 @@ components:
             properties:
               memberId: {$ref: "#/components/schemas/Id", description: A merged member stands for its survivor.}
         confirm: {type: boolean, description: "Links also a patient who contradicts the member, or who was stated to be another person."}
+        previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the comparison. 409 previewOutdated, and no link, if a member or a patient has other identifiers or demographics since."}
         reason: {type: string}
     LinkReply:
       type: object
@@ -2876,6 +2884,7 @@ components:
             The patients that the row names, whose dependent rules show `cannotAssess`; at most 80,000 in a batch. An item without one
             holds the source's watermark.
         disputedRecordIds: {type: array, items: {type: string}, description: "Saved records of its patients that may be wrong. A request can name up to 256, of one patient."}
+        disputesDeath: {type: boolean, readOnly: true, description: "Until the item is resolved, its patient's member is evaluated as living."}
         latent: {type: boolean, description: "The item opens only once its one patient id is linked. Past 2 KiB of items per unlinked id, content is archived instead. Not returned by reads."}
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
         corrects:
@@ -2911,6 +2920,9 @@ components:
           description: >-
             Asks for the unread notices of the clinician's actions on every device, conflicts included. The packages
             that the reply's notices and conflicts name then count as cited.
+        authorId:
+          $ref: "#/components/schemas/Id"
+          description: The clinician who recorded all of `actions`. If the token is theirs, they are the author of those whose package a restore lost.
         packages: {enum: [all, none]}
         chart: {type: boolean, description: Asks for a chart in each package.}
         noticesAfter:
@@ -3063,6 +3075,7 @@ components:
         packages: {type: array, items: {$ref: "#/components/schemas/SignedPackage"}}
         recalls: {type: array, items: {$ref: "#/components/schemas/Recall"}}
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
+        tokenExpiresAt: {$ref: "#/components/schemas/Time", description: "Present beside `clinicianId` if the token expires. Show no patient from then on, until a later reply moves it."}
         tokenReplaced: {type: boolean, description: "Present if a reassignment has replaced the token. The reply then omits packages, notices and explanations."}
         unavailableCount: {type: integer, description: "Present in a 202 if a partition has halted. The reply has every recall and the packages of all other members, and lacks this many packages. Keep the other held packages, and `noticesAfter`."}
         visitsOmittedFrom:
@@ -3277,6 +3290,7 @@ components:
         fromMemberId: {$ref: "#/components/schemas/Id"}
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
+        previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the comparison. 409 previewOutdated if a member has new facts, identifiers or demographics since, or if they have been stated to be different people."}
     SplitRequest:
       type: object
       required: [changeId, memberId, identifiers, intoMemberId, reason]
@@ -3286,7 +3300,7 @@ components:
         identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}}
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
-        member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, or else to a copy. An existing target must match, or the reply is 409 memberExists."}
+        member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, else to what their sources state, else to a copy. An existing target must match, or the reply is 409 memberExists."}
         previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the preview. 409 previewOutdated if a member has new facts, actions, identifiers or demographics since, or a package on a further tablet."}
     IdentityChange:
       type: object

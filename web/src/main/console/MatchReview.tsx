@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { Field, Form, type FormValues, Notice } from "../shared/components";
 import { formatCount, formatDeathTime } from "../shared/format";
-import { appendQuery, encodePath } from "../shared/http";
+import { ApiError, appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { AgreementBadge, GradeBadge, type OtherSide } from "./candidates";
 import { FIELD_LABELS, formatIdentifier } from "./edits";
@@ -11,6 +11,8 @@ import { hasPermission, sendWrite } from "./session";
 import { FactTable, MemberLink, Table } from "./tables";
 
 type Preview = Schemas["MatchPreview"];
+
+const DISTINCTION_TEXT = "A steward has recorded that these are different people.";
 
 export type MatchDecision = "same" | "different";
 
@@ -89,7 +91,13 @@ function Effects({ patient, otherMember, factCount, recordsDeath, changes }: Pre
   );
 }
 
-function DecisionForm({ memberId, other, onDecide, preview }: Props & { preview: Preview }) {
+function DecisionForm({
+  memberId,
+  other,
+  onDecide,
+  preview,
+  reloadPreview,
+}: Props & { preview: Preview; reloadPreview(): void }) {
   const [changeId] = useState(() => `merge-${crypto.randomUUID()}`);
   const isMerge = "otherMemberId" in other;
 
@@ -99,10 +107,14 @@ function DecisionForm({ memberId, other, onDecide, preview }: Props & { preview:
     if (decision === "different") {
       await sendWrite("/v1/identity/distinctions", { memberId, ...other, reason });
     } else if (isMerge) {
+      if (preview.statedDistinct && !confirm(`${DISTINCTION_TEXT} Merge them anyway?`)) {
+        return;
+      }
       await sendWrite("/v1/identity/merges", {
         changeId,
         fromMemberId: other.otherMemberId,
         intoMemberId: memberId,
+        previewAsOf: preview.asOf,
         reason,
       });
     } else {
@@ -111,6 +123,7 @@ function DecisionForm({ memberId, other, onDecide, preview }: Props & { preview:
           await sendWrite<Schemas["LinkReply"]>("/v1/identity/links", {
             links: [{ memberId, ...other }],
             confirm: isConfirmed,
+            previewAsOf: preview.asOf,
             reason,
           })
         ).links[0]?.cause;
@@ -125,8 +138,18 @@ function DecisionForm({ memberId, other, onDecide, preview }: Props & { preview:
     onDecide(decision);
   }
 
+  function explainRefusal(error: unknown): never {
+    if (error instanceof ApiError && error.problem.code === "previewOutdated") {
+      reloadPreview();
+      throw new Error(
+        "Nothing was saved: a record changed after this comparison was loaded. Check the new one.",
+      );
+    }
+    throw error;
+  }
+
   return (
-    <Form onSubmit={saveDecision}>
+    <Form onSubmit={(values) => saveDecision(values).catch(explainRefusal)}>
       <Field label="How you know" name="reason" required />
       {/* The Enter key presses the first button, and must decide nothing. */}
       <button type="submit" disabled hidden />
@@ -147,14 +170,17 @@ export function MatchReview(props: Props) {
   const { memberId, other } = props;
   return (
     <Query<Preview> path={appendQuery("/v1/identity/preview", { memberId, ...other })}>
-      {(preview) => (
+      {(preview, reload) => (
         <>
           <p>
             <GradeBadge {...preview} />
           </p>
+          {preview.statedDistinct && <Notice tone="critical">{DISTINCTION_TEXT}</Notice>}
           <SideBySide {...preview} />
           <Effects {...preview} />
-          {hasPermission("correctData") && <DecisionForm {...props} preview={preview} />}
+          {hasPermission("correctData") && (
+            <DecisionForm {...props} preview={preview} reloadPreview={reload} />
+          )}
         </>
       )}
     </Query>

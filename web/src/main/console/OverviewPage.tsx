@@ -13,12 +13,18 @@ function NodeTable({ status }: { status: Schemas["Status"] }) {
       <p class="muted">
         System time <Time value={status.systemTime} /> · members awaiting recomputation on{" "}
         {status.nodeId}: {status.pendingRecomputeCount.toLocaleString()}
+        {status.outsideCopyTime && (
+          <>
+            {" "}
+            · a copy outside the nodes' disks restores <Time value={status.outsideCopyTime} />
+          </>
+        )}
       </p>
       <NoticeSlot label="Cluster">
         {!status.ready && (
           <Notice tone="warning">Waiting for: {status.waitingFor.join("; ")}</Notice>
         )}
-        {status.warnings.map((warning) => (
+        {[...status.warnings, status.outsideCopyWarning ?? []].flat().map((warning) => (
           <Notice key={warning} tone="warning">
             {warning}
           </Notice>

@@ -10,15 +10,14 @@ import { ResolutionForm } from "./ResolutionForm";
 import { SourceState } from "./SourceState";
 import { callApi, hasPermission, sendWrite } from "./session";
 import { MemberLink, Table } from "./tables";
+import { VitalStatusChoice } from "./VitalStatusChoice";
 
 type Item = Schemas["QuarantineItem"];
 
-/** Returns the readings at `path`, each with its member unless its patient id is unlinked. */
-async function loadReadings(sourceId: string, path: string) {
-  const { readings } = await callApi<Schemas["DisputedReadings"]>(path);
-  const patientIds = [...new Set(readings.map((reading) => reading.patientId))];
+/** Returns the member of each of `patientIds` that is linked. */
+async function loadLinkedMembers(sourceId: string, patientIds: string[]) {
   const { links } = await callApi<Schemas["LinkList"]>("/v1/identity/lookups", {
-    identifiers: patientIds.map((patientId) => ({ sourceId, patientId })),
+    identifiers: [...new Set(patientIds)].map((patientId) => ({ sourceId, patientId })),
   });
   const members = new Map<string, Schemas["Member"]>();
   for (const { patientId, memberId } of links) {
@@ -26,17 +25,30 @@ async function loadReadings(sourceId: string, path: string) {
       members.set(patientId, await callApi(encodePath`/v1/members/${memberId}`));
     }
   }
-  return readings.map((reading) => ({ ...reading, member: members.get(reading.patientId) }));
+  return members;
 }
 
-interface DisputeProps {
+/** Returns the item's readings, each with its member, and the members whose death it disputes. */
+async function loadDispute(sourceId: string, itemPath: string, item: Item) {
+  const { readings } = await callApi<Schemas["DisputedReadings"]>(`${itemPath}/readings`);
+  const deathIds = (item.disputesDeath && item.patientIds) || [];
+  const members = await loadLinkedMembers(sourceId, [
+    ...readings.map(({ patientId }) => patientId),
+    ...deathIds,
+  ]);
+  return {
+    readings: readings.map((reading) => ({ ...reading, member: members.get(reading.patientId) })),
+    deathMembers: deathIds.flatMap((patientId) => members.get(patientId) ?? []),
+  };
+}
+
+interface DisputeProps extends Awaited<ReturnType<typeof loadDispute>> {
   itemPath: string;
-  readings: Awaited<ReturnType<typeof loadReadings>>;
   onResolve(resolution: Schemas["QuarantineResolution"]): Promise<void>;
 }
 
 /** The readings of a dispute are all in effect until a steward withdraws some. */
-function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
+function DisputeForm({ itemPath, readings, deathMembers, onResolve }: DisputeProps) {
   const [draft, saveDraft] = useDraft<string[]>(`${itemPath}/readings`);
   const selectedIds = draft ?? [];
   const hasSeveralPatients =
@@ -60,6 +72,7 @@ function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
         }
         await onResolve({
           reason,
+          vitalStatus: getAll("vitalStatus")[0] as Schemas["QuarantineResolution"]["vitalStatus"],
           ...(readingIds.length > 0
             ? { choice: "withdraw", readingIds }
             : getAll("keepsAll").length > 0 && { choice: "keep" }),
@@ -67,7 +80,8 @@ function DisputeForm({ itemPath, readings, onResolve }: DisputeProps) {
         saveDraft(null);
       }}
     >
-      <fieldset class="stack readings">
+      {deathMembers.length > 0 && <VitalStatusChoice members={deathMembers} />}
+      <fieldset class="stack readings" hidden={readings.length === 0}>
         <legend>Select the readings that are wrong. The others are kept.</legend>
         {readings.map(({ readingId, patientId, member, facts }) => (
           <label key={readingId} class="choice">
@@ -137,14 +151,11 @@ function ItemList({ sourceId, holdsWatermark }: { sourceId: string; holdsWaterma
         await sendWrite(`${itemPath}/resolution`, resolution);
         setResolvedItems((items) => [...items, item]);
       }
-      return disputedRecordIds && !isResolved && hasPermission("correctData") ? (
-        <Query
-          path={`${itemPath}/readings`}
-          load={(readingsPath) => loadReadings(sourceId, readingsPath)}
-        >
-          {(readings) => (
-            <DisputeForm itemPath={itemPath} readings={readings} onResolve={resolveItem} />
-          )}
+      return (disputedRecordIds || item.disputesDeath) &&
+        !isResolved &&
+        hasPermission("correctData") ? (
+        <Query path={`${itemPath}/readings`} load={() => loadDispute(sourceId, itemPath, item)}>
+          {(dispute) => <DisputeForm itemPath={itemPath} {...dispute} onResolve={resolveItem} />}
         </Query>
       ) : (
         <ResolutionForm

@@ -44,8 +44,11 @@ interface Preview {
 function SplitConfirmation({
   request,
   trace: { asOf, target, targetExists },
+  member,
   onOutdated,
-}: Preview & { onOutdated(): Promise<void> }) {
+}: Preview & { member: Schemas["Member"]; onOutdated(): Promise<void> }) {
+  const isNamesake =
+    !targetExists && target.name === member.name && target.birthDate === member.birthDate;
   const [mayBeApplied, setMayBeApplied] = useState(false);
 
   async function performSplit() {
@@ -64,7 +67,7 @@ function SplitConfirmation({
   }
 
   return (
-    <Notice tone={targetExists ? "warning" : "info"}>
+    <Notice tone={targetExists || isNamesake ? "warning" : "info"}>
       <p>
         {!mayBeApplied && "Nothing has changed yet. "}The split moves the facts below to the{" "}
         {targetExists ? "existing" : "new"} member <strong>{target.name}</strong> (
@@ -72,6 +75,12 @@ function SplitConfirmation({
         their packages. History is kept. A visit moves only if it was scheduled for a merged member
         whose identifiers move; reschedule any other.
       </p>
+      {isNamesake && (
+        <strong>
+          The new member has this member's name and birth date. Enter the other person's under
+          “Demographics of a new target”, if you know them.
+        </strong>
+      )}
       <Form onSubmit={performSplit}>
         <button type="submit" class="primary">
           Perform split
@@ -152,7 +161,8 @@ function SplitForm({ member, edits }: { member: Schemas["Member"]; edits: Edit[]
           </div>
           <details>
             <summary>
-              Demographics of a new target (default: as before their merge, else this member's)
+              Demographics of a new target (default: as before their merge, else as their source
+              states)
             </summary>
             <div class="columns">
               <Field label="Name" name="name" />
@@ -183,6 +193,7 @@ function SplitForm({ member, edits }: { member: Schemas["Member"]; edits: Edit[]
           <SplitConfirmation
             key={preview.trace.asOf}
             {...preview}
+            member={member}
             onOutdated={() => previewSplit(preview.request, true)}
           />
           <TraceView trace={preview.trace} />

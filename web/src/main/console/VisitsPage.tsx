@@ -8,6 +8,8 @@ import { callApi, hasPermission, sendWrite } from "./session";
 import { Table } from "./tables";
 
 const LOOK_BACK_MS = 86_400_000;
+/** A sync carries the visits that started up to this long ago. */
+const SYNC_LOOK_BACK_MS = 12 * 3_600_000;
 
 /** Lists the clinician's visits that start together with `visit`. */
 async function listVisitsAt({ clinicianId, start }: Schemas["Visit"]): Promise<Schemas["Visit"][]> {
@@ -16,12 +18,11 @@ async function listVisitsAt({ clinicianId, start }: Schemas["Visit"]): Promise<S
 }
 
 /** A scheduler may read neither members nor devices, so an id counts as unknown without any visit. */
-async function listWarnings(
-  { clinicianId, memberId, start }: Schemas["Visit"],
-  earliestStart: string,
-): Promise<string[]> {
+async function listWarnings({ clinicianId, memberId, start }: Schemas["Visit"]): Promise<string[]> {
   const warnings =
-    start < earliestStart ? ["The start is in the past, so no tablet gets this visit."] : [];
+    Date.parse(start) < Date.now() - SYNC_LOOK_BACK_MS
+      ? ["The start is in the past, so no tablet gets this visit."]
+      : [];
   if (hasPermission("readCharts")) {
     const { devices } = await loadJoined<Schemas["DevicePage"]>(
       appendQuery("/v1/devices", { clinicianId }),
@@ -70,7 +71,7 @@ export function VisitsPage({ clinicianId }: { clinicianId: string }) {
     ) {
       throw new Error("This visit is already scheduled.");
     }
-    const warnings = await listWarnings(visit, since);
+    const warnings = await listWarnings(visit);
     if (warnings.length === 0 || confirm(`${warnings.join("\n")}\n\nSchedule the visit anyway?`)) {
       await saveVisit(visit);
     }

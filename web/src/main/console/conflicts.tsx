@@ -1,6 +1,6 @@
-import { ActionNotes } from "../shared/components";
+import { ActionNotes, FactText } from "../shared/components";
 import { FactChanges } from "../shared/FactChanges";
-import { DISPOSITIONS, formatFactName, formatFactValue, formatLabel } from "../shared/format";
+import { DISPOSITIONS, formatLabel } from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import {
@@ -170,7 +170,7 @@ export function ReviewAftermath({ review }: { review: Schemas["ActionReview"] })
                 targetId && (
                   <p key={item}>
                     Moved to member <MemberLink memberId={targetId} />:{" "}
-                    {formatFactName(item.before)} <strong>{formatFactValue(item.before)}</strong>
+                    <FactText fact={item.before} />
                   </p>
                 )
               );

@@ -91,7 +91,7 @@ function RoutedPage(route: Route) {
     case "devices":
       return <DevicesPage prefix={id} clinicianId={getParameter("clinicianId")} />;
     case "device":
-      return <DevicePage deviceId={id} />;
+      return <DevicePage deviceId={id} asOf={getParameter("asOf")} />;
     case "users":
       return <UsersPage prefix={id} />;
     case "visits":

@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { Badge, Time } from "../shared/components";
-import { formatFactName, formatFactValue, formatLabel } from "../shared/format";
+import { Badge, FactText, Time } from "../shared/components";
+import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { formatRoute } from "./routes";
 
@@ -128,7 +128,7 @@ export function FactTable(props: {
       columns={{
         Fact: (fact) => (
           <>
-            {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}
+            <FactText fact={fact} />{" "}
             {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
             {fact.status && fact.status !== "active" ? (
               <Badge tone="critical">{formatLabel(fact.status)}</Badge>

@@ -1,5 +1,4 @@
-import { Time } from "./components";
-import { formatFactName, formatFactValue } from "./format";
+import { FactText, Time } from "./components";
 import type { Schemas } from "./schemas";
 
 const CHANGE_LABELS = {
@@ -9,11 +8,10 @@ const CHANGE_LABELS = {
   added: "New",
 };
 
-function FactText({ fact }: { fact: Schemas["Fact"] }) {
+function DatedFact({ fact }: { fact: Schemas["Fact"] }) {
   return (
     <>
-      {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong> (
-      {fact.validFrom && <Time value={fact.validFrom} />}
+      <FactText fact={fact} /> ({fact.validFrom && <Time value={fact.validFrom} />}
       {fact.validTo && (
         <>
           {" "}
@@ -38,9 +36,9 @@ export function FactChanges({
     <ul class="facts">
       {changes.map((item) => (
         <li key={item}>
-          {CHANGE_LABELS[item.change]}: {item.before && <FactText fact={item.before} />}
+          {CHANGE_LABELS[item.change]}: {item.before && <DatedFact fact={item.before} />}
           {item.before && item.after && " → "}
-          {item.after && <FactText fact={item.after} />}
+          {item.after && <DatedFact fact={item.after} />}
         </li>
       ))}
       {!!changesOmitted && <li>and {changesOmitted} more</li>}

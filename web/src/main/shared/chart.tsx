@@ -1,5 +1,5 @@
 import type { ComponentChildren } from "preact";
-import { Badge, Notice, Panel, Time } from "./components";
+import { Badge, ConfidentialityBadge, Notice, Panel, Time } from "./components";
 import {
   explainStaleReason,
   findDisplay,
@@ -195,6 +195,7 @@ function ItemLine(props: {
           to <Time value={item.validTo} />
         </>
       )}{" "}
+      <ConfidentialityBadge fact={item} />
       {item.disputed && <Badge tone="warning">Disputed</Badge>}
       {props.isRetracted && <Badge tone="info">Retracted, waiting to sync</Badge>}
       {item.directions && (

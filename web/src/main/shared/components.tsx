@@ -1,9 +1,22 @@
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { DISMISSAL_REASONS, explainVerdict, formatLabel, formatTime } from "./format";
+import {
+  DISMISSAL_REASONS,
+  explainVerdict,
+  formatFactName,
+  formatFactValue,
+  formatLabel,
+  formatTime,
+} from "./format";
 import type { Schemas } from "./schemas";
 
 type Tone = "neutral" | "success" | "info" | "warning" | "critical";
+
+const SECURITY_LABELS = new Map([
+  ["R", "restricted"],
+  ["V", "very restricted"],
+  ["42CFRPart2", "42 CFR Part 2"],
+]);
 
 interface Parent {
   children: ComponentChildren;
@@ -11,6 +24,24 @@ interface Parent {
 
 export function Badge({ tone = "neutral", children }: Parent & { tone?: Tone }) {
   return <span class={`badge ${tone}`}>{children}</span>;
+}
+
+/** Shows that a source has marked `fact` as confidential. */
+export function ConfidentialityBadge({ fact }: { fact: Pick<Schemas["Fact"], "securityLabels"> }) {
+  const labels = fact.securityLabels?.map((code) => SECURITY_LABELS.get(code) ?? code) ?? [];
+  return labels.length === 0 ? null : (
+    <Badge tone="critical">Confidential: {labels.join(", ")}</Badge>
+  );
+}
+
+export function FactText({ fact }: { fact: Schemas["Fact"] }) {
+  return (
+    <>
+      {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>
+      {!!fact.securityLabels?.length && " "}
+      <ConfidentialityBadge fact={fact} />
+    </>
+  );
 }
 
 export function Notice({ tone, children }: Parent & { tone: Tone }) {
@@ -156,7 +187,8 @@ export function Form({ onSubmit, onInput, layout = "row", children }: FormProps)
         {children}
       </fieldset>
       {error && (
-        <div class="form-error" onPointerUp={() => setError(null)}>
+        // biome-ignore lint/a11y: any input in the form also removes it.
+        <div class="form-error" onClick={() => setError(null)}>
           <Notice tone="critical">{error.message}</Notice>
         </div>
       )}

@@ -1,11 +1,9 @@
 import type { ComponentChildren } from "preact";
-import { Badge, Notice, Time } from "./components";
+import { Badge, FactText, Notice, Time } from "./components";
 import {
   formatCount,
   formatDecision,
   formatDuration,
-  formatFactName,
-  formatFactValue,
   formatLabel,
   formatTime,
   isClinicianReading,
@@ -26,8 +24,7 @@ export function StartTime({ fact: { validFrom } }: { fact: { validFrom?: string 
 export function FactLine({ fact }: { fact: Schemas["Fact"] }) {
   return (
     <>
-      {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}
-      {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
+      <FactText fact={fact} /> {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
       {fact.details && <small>{fact.details}</small>}
       <small>
         {fact.type && `${formatLabel(fact.type)} · `}

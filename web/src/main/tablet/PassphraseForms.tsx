@@ -80,8 +80,8 @@ export function UnlockForm({
         <button type="submit" class="primary">
           Unlock
         </button>
-        <small>New alerts arrive only after the unlock.</small>
         <small>Forgot it? Sign in again and choose a new one. Your decisions are kept.</small>
+        <small>A locked tablet gives no sign of new alerts.</small>
       </Form>
     </Panel>
   );

@@ -3,6 +3,7 @@ import { Field, Form, Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
 import { NoticeSlot, NoticeTray } from "../shared/NoticeTray";
 import { SingleSignOnButton } from "../shared/singleSignOn";
+import { EXPIRY_MESSAGE } from "./expiry";
 import { UnlockForm, type UnlockProps } from "./PassphraseForms";
 import type { Credentials } from "./protocol";
 import type { InactiveSession } from "./state";
@@ -12,11 +13,12 @@ function formatSealedCount(count: number): string {
   return `${formatCount(count, "unsent decision")} or finding${count === 1 ? "" : "s"}`;
 }
 
-function explainSession(session: InactiveSession): string | undefined {
+function explainSession(session: InactiveSession, hasExpired: boolean): string | undefined {
   switch (session.status) {
     case "signedOut":
-    case "locked":
       return undefined;
+    case "locked":
+      return hasExpired ? EXPIRY_MESSAGE : undefined;
     case "revoked":
       return session.wasReassigned
         ? "This tablet needs a new token. It was assigned to another clinician, so its patients were erased."
@@ -31,6 +33,8 @@ function explainSession(session: InactiveSession): string | undefined {
 /** The screen of every state but the active one. Its properties include no patient data. */
 export function SignInPage(props: {
   session: InactiveSession;
+  /** Whether the session's token has expired, by the tablet's clock. */
+  hasExpired: boolean;
   unsentCount: number;
   /** How many of those need no unlock. */
   uploadableCount: number;
@@ -43,7 +47,7 @@ export function SignInPage(props: {
     props.uploadableCount < unsentCount
       ? "once the tablet is unlocked and online"
       : "once the tablet is online";
-  const explanation = explainSession(session);
+  const explanation = explainSession(session, props.hasExpired);
   return (
     <main class="sign-in stack">
       <NoticeTray>{props.warnings}</NoticeTray>

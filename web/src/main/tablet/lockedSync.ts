@@ -3,6 +3,7 @@
 import { ApiError, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
+import { recordExpiry } from "./expiry";
 import {
   findLastVerdict,
   isPlaceholder,
@@ -197,15 +198,17 @@ async function postUpload(request: Schemas["SealedUpload"]): Promise<Schemas["Se
 async function recordReply(
   outbox: Outbox,
   entries: OutboxEntry[],
-  { systemTime, acknowledgedThrough, accessEnded, recalls }: Schemas["SealedUploadReply"],
+  reply: Schemas["SealedUploadReply"],
 ): Promise<void> {
+  const { systemTime, acknowledgedThrough, accessEnded, recalls, tokenExpiresAt } = reply;
   const last = entries.at(-1);
   if (last && acknowledgedThrough < last.action.sequence) {
     throw new Error(RESULTS_NOT_READY);
   }
   const firstUnsent = listUnsent(outbox)[0]?.action.sequence ?? outbox.lastSequence + 1;
   const isBehind = !last && acknowledgedThrough < firstUnsent - 1;
-  if (last || isBehind || accessEnded || recalls.length > 0) {
+  const hasExpiry = !!tokenExpiresAt || outbox.accessDeadlineMs !== undefined;
+  if (last || isBehind || accessEnded || hasExpiry || recalls.length > 0) {
     await updateState((state) => {
       const current = getOutbox(state, outbox.deviceId);
       if (last) {
@@ -215,6 +218,7 @@ async function recordReply(
         rewindOutbox(current, acknowledgedThrough, findOwner(state, outbox.deviceId));
       }
       recordRecalls(state, recalls);
+      recordExpiry(current, reply);
       if (accessEnded) {
         endSession(state, outbox.deviceId, accessEnded === "reassigned");
       }

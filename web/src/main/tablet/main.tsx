@@ -5,6 +5,7 @@ import { retryRequest } from "../shared/http";
 import { NoticeTray } from "../shared/NoticeTray";
 import { sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { takeProviderRedirect } from "../shared/singleSignOn";
+import { findExpiredOutbox } from "./expiry";
 import { watchIdleTime } from "./idleLock";
 import { listUploadable } from "./lockedSync";
 import { NewsListener } from "./news";
@@ -96,6 +97,7 @@ function App() {
   ) : (
     <SignInPage
       session={session}
+      hasExpired={!!findExpiredOutbox(state)}
       unsentCount={countUnsent(state)}
       uploadableCount={state.outboxes.flatMap((outbox) => listUploadable(state, outbox)).length}
       warnings={notices}

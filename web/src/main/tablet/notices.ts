@@ -46,7 +46,7 @@ export function listDecisionNotices(state: ActiveState): DecisionNotice[] {
       action: notice,
       facts: notice,
       verdict: reason && {
-        outcome: "conflict",
+        outcome: reason === "unknownPackage" ? "rejected" : "conflict",
         reason,
         systemTime,
       },

@@ -41,6 +41,8 @@ export interface Outbox {
   lastUploadTime?: string;
   /** Whether the cluster has yet to learn that a session of this device id has erased its packages. */
   hasUnreportedErasure?: boolean;
+  /** The device's time at which the token expires. Zero once it has, whatever the clock says. */
+  accessDeadlineMs?: number;
   lastSequence: number;
   entries: OutboxEntry[];
 }

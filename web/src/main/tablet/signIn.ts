@@ -2,6 +2,7 @@ import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { derivePassphraseKey } from "../shared/sealing";
 import { replaceTabletToken } from "../shared/signInLinks";
+import { EXPIRY_MESSAGE, findExpiredOutbox } from "./expiry";
 import { syncWithoutToken } from "./lockedSync";
 import { listUnsent } from "./outbox";
 import { createPasskey, openPasskey, type Passkey } from "./passkey";
@@ -92,6 +93,10 @@ async function syncBeforeUnlock<Key>(
   const sync = runExclusively(() => syncWithoutToken(locked)).catch(() => {});
   const key = await obtainKey();
   await Promise.race([sync, new Promise((resolve) => setTimeout(resolve, UNLOCK_SYNC_TIMEOUT_MS))]);
+  const state = await loadState();
+  if (state.session.status === "locked" && findExpiredOutbox(state)) {
+    throw new Error(EXPIRY_MESSAGE);
+  }
   return key;
 }
 

@@ -1,5 +1,6 @@
 // Keeps the state as one IndexedDB record, always locked, and tells every tab of each change.
 import { type IDBPDatabase, openDB } from "idb";
+import { findExpiredOutbox } from "./expiry";
 import { convertLegacyState, type LegacyState } from "./legacy";
 import {
   type ActiveSession,
@@ -35,6 +36,7 @@ const channel = new BroadcastChannel(NAME);
 /** Only in this tab's memory: a browser writes every kind of storage to the disk. */
 let passphraseKey: string | undefined;
 let listener: StorageListener | undefined;
+let publishedState: TabletState | undefined;
 let connection: Promise<IDBPDatabase<Schema>> | undefined;
 
 /**
@@ -89,7 +91,10 @@ function decodeState(stored?: TabletState | LegacyState): TabletState {
   if (!stored) {
     return createState(marker ? { status: "storageLost", ...marker } : { status: "signedOut" });
   }
-  return "session" in stored ? unlockState(stored, passphraseKey) : convertLegacyState(stored);
+  if (!("session" in stored)) {
+    return convertLegacyState(stored);
+  }
+  return unlockState(stored, findExpiredOutbox(stored) ? undefined : passphraseKey);
 }
 
 export async function loadState(): Promise<TabletState> {
@@ -99,6 +104,7 @@ export async function loadState(): Promise<TabletState> {
 }
 
 async function publishState(state: TabletState): Promise<void> {
+  publishedState = state;
   const { status, deviceId } = state.session;
   if (status !== "storageLost" && deviceId) {
     marker = { deviceId, unsentCount: countUnsent(state) };
@@ -107,6 +113,21 @@ async function publishState(state: TabletState): Promise<void> {
   // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous.
   document.cookie = `${MARKER_COOKIE_NAME}=${encodeURIComponent(JSON.stringify(marker))}; ${MARKER_COOKIE_ATTRIBUTES}`;
   await listener?.onChange(state);
+}
+
+/** Locks a session whose token has expired, and keeps a clock that is set back from undoing that. */
+async function enforceExpiry(): Promise<void> {
+  if (publishedState && findExpiredOutbox(publishedState)?.accessDeadlineMs) {
+    await updateState((state) => {
+      const outbox = findExpiredOutbox(state);
+      if (outbox) {
+        outbox.accessDeadlineMs = 0;
+      }
+    });
+    if (findExpiredOutbox(publishedState)) {
+      await lockAllTabs();
+    }
+  }
 }
 
 /** Reports the state now, after each change by any tab, and once the browser has deleted it. */
@@ -121,6 +142,7 @@ export function watchState(newListener: StorageListener): void {
         hasFailed = false;
         await publishState(await loadState());
       }
+      await enforceExpiry();
     } catch {
       closeConnection();
       hasFailed = true;

@@ -1,5 +1,6 @@
 import { ApiError } from "../shared/http";
 import { createOffer, receiveDownload } from "./downloads";
+import { recordExpiry } from "./expiry";
 import { reportErasures, syncWithoutToken } from "./lockedSync";
 import { recordNotices } from "./notices";
 import { findLastVerdict, isSealed, listPending, recordResults, removeExpired } from "./outbox";
@@ -116,6 +117,9 @@ function sendPlainActions(upload: Upload, access?: PendingAccess): Promise<boole
 function createUploadRequest({ entries, outbox }: Upload) {
   return {
     actions: entries.map(({ action }) => action),
+    authorId: entries.every(({ clinicianId }) => clinicianId === entries[0]?.clinicianId)
+      ? entries[0]?.clinicianId
+      : undefined,
     lastVerdictTime: findLastVerdict(outbox)?.systemTime,
   };
 }
@@ -195,6 +199,7 @@ async function exchangeBatch(
   const recordReply = (current: ActiveState) => {
     current.session.data.unsentReads.splice(0, readNotices.length);
     recordResults(getOutbox(current, deviceId), reply);
+    recordExpiry(getOutbox(current, deviceId), reply);
     recordNotices(current.session.data, reply);
     applyRecalls(current, reply.recalls);
 

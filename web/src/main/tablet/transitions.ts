@@ -1,6 +1,7 @@
 // The transitions of the state machine in state.ts.
 import type { Schemas } from "../shared/schemas";
 import { generateKey, sealValue, unsealValue } from "../shared/sealing";
+import { recordExpiry } from "./expiry";
 import { sealToCluster } from "./hpke";
 import { appendEntry, isSealed, type OutboxEntry } from "./outbox";
 import type { Credentials } from "./protocol";
@@ -168,6 +169,7 @@ export function renewSession(state: ActiveState, token: string, keys: Schemas["S
     uploadGrant,
     hasUnreportedErasure: false,
   });
+  recordExpiry(getOutbox(state, deviceId), keys);
 }
 
 /** Activates `credentials`, with the clinician's data that `keys` or `passphraseKey` opens. */

@@ -78,6 +78,7 @@ export function encodeRequest(request: IncrementalRequest, heldDigests: bigint[]
     cited: request.cited,
     clinicianNotices: request.clinicianNotices,
     chart: request.chart,
+    authorId: request.authorId,
     omitPackages: request.packages === "none",
     noticesAfter: parseTime(request.noticesAfter),
     lastVerdictTime: parseTime(request.lastVerdictTime),

@@ -22,6 +22,12 @@ public final class QuarantineClient {
 
   private record Readings(List<Reading> readings) {}
 
+  /** Whether a disputed death stands. */
+  public enum VitalStatus {
+    ALIVE,
+    DECEASED
+  }
+
   private final AdminClient api;
   private final String sourceId;
 
@@ -55,6 +61,13 @@ public final class QuarantineClient {
       body.put("readingIds", readingIds);
     }
     return postResolution(quarantineId, body);
+  }
+
+  /** Closes an item that disputes a death. {@code ALIVE} removes the death. */
+  public Instant resolveDeath(String quarantineId, String reason, VitalStatus status) {
+    return postResolution(
+        quarantineId,
+        Map.of("reason", reason, "vitalStatus", status.name().toLowerCase(Locale.ROOT)));
   }
 
   private Instant postResolution(String quarantineId, Map<String, Object> body) {

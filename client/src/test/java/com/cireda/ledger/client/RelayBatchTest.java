@@ -80,7 +80,7 @@ class RelayBatchTest {
     storage.saveState(createStorage().loadState());
     storage.appendAction(
         new Action(41, "m", "p", "m:r", 1, "accept", StubLedger.START, null, "private note", null));
-    var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+    var sealedCopies = FileTabletStorage.openSealedCopies(storageDirectory);
     assertThat(sealedCopies.loadState().toString()).doesNotContain("private note", "m:r");
     assertThat(sealedCopies.loadState().deviceKeys()).map(DeviceKeys::authorKey).containsOnly("");
 
@@ -103,7 +103,7 @@ class RelayBatchTest {
     var _ = storage.loadState();
     List<OutboxEntry> entries = createStorage().loadState().outbox();
     storage.appendAction(entries.getFirst().action());
-    var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+    var sealedCopies = FileTabletStorage.openSealedCopies(storageDirectory);
 
     try (var stubs = new StubGateways(directory)) {
       URI gateway = startRelayGateway(stubs);
@@ -128,7 +128,7 @@ class RelayBatchTest {
   @Test
   void aStorageLoadsWhileItsSealedCopiesCannotBeWritten(@TempDir Path directory) throws Exception {
     var key = new SecretKeySpec(new byte[32], "AES");
-    new FileTabletStorage(directory).saveState(createStorage().loadState());
+    FileTabletStorage.openUnencrypted(directory).saveState(createStorage().loadState());
     Path obstacle = Files.createFile(directory.resolve("sealed"));
 
     var storage = new FileTabletStorage(directory, key);
@@ -137,7 +137,7 @@ class RelayBatchTest {
     Files.delete(obstacle);
     storage.appendAction(
         new Action(41, "m", "p", "m:r", 1, "accept", StubLedger.START, null, null, null));
-    assertThat(new FileTabletStorage(obstacle).loadState().outbox()).hasSize(41);
+    assertThat(FileTabletStorage.openUnencrypted(obstacle).loadState().outbox()).hasSize(41);
   }
 
   @Test
@@ -168,7 +168,7 @@ class RelayBatchTest {
           });
       try (var transport = new Transport(TransportOptions.of(List.of(gateway), stubs.caFile))) {
         var carrier = createCarrier(transport, "d-1");
-        var sealedCopies = new FileTabletStorage(storageDirectory.resolve("sealed"));
+        var sealedCopies = FileTabletStorage.openSealedCopies(storageDirectory);
         assertThat(carrier.relayActions(sealedCopies).failure()).isNull();
       }
     }
@@ -204,7 +204,7 @@ class RelayBatchTest {
   @Test
   void anInterruptedRenumberingRepeatsNoAction(@TempDir Path directory) throws Exception {
     List<OutboxEntry> entries = createStorage().loadState().outbox();
-    var storage = new FileTabletStorage(directory);
+    var storage = FileTabletStorage.openUnencrypted(directory);
     var _ = storage.loadState();
     entries.subList(2, 5).forEach(entry -> storage.appendAction(entry.action()));
     Path obstacle = Files.createDirectories(directory.resolve(".obstacle.tmp/child"));
@@ -213,7 +213,7 @@ class RelayBatchTest {
         .isInstanceOf(UncheckedIOException.class);
     Files.delete(obstacle);
 
-    assertThat(new FileTabletStorage(directory).loadState().outbox()).hasSize(3);
+    assertThat(FileTabletStorage.openUnencrypted(directory).loadState().outbox()).hasSize(3);
   }
 
   private static Tablet createCarrier(Transport transport, String deviceId) {

@@ -80,7 +80,7 @@ class TabletTest {
   private Tablet openTablet(Transport through) {
     return new Tablet(
         new DeviceClient(through, "d-1", "token"),
-        new FileTabletStorage(directory.resolve("tablet")),
+        FileTabletStorage.openUnencrypted(directory.resolve("tablet")),
         () -> deviceTime);
   }
 
@@ -611,7 +611,7 @@ class TabletTest {
   @Test
   void noFlippedBitInTheStateFileChangesAnAction() throws IOException {
     List<Action> actions = recordDecisions(1);
-    var storage = new FileTabletStorage(directory.resolve("tablet"));
+    var storage = FileTabletStorage.openUnencrypted(directory.resolve("tablet"));
     storage.saveState(storage.loadState());
     Path file = directory.resolve("tablet/state.json");
     byte[] content = Files.readAllBytes(file);

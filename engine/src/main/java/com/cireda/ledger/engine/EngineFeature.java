@@ -232,6 +232,12 @@ public enum EngineFeature {
   FACT_HORIZONS(6),
   /** A chart keeps the order of a resource's components, and lists no procedure as a condition. */
   RESOURCE_PARTS(6),
+  /** The catalog records when a notice was read, and a device's contents include its notices. */
+  NOTICE_READ_TIMES(6),
+  /** A dispute of a death says so, and a comparison of members shows a steward's distinction. */
+  STEWARD_WARNINGS(6),
+  /** A split's new target is described as the source of its identifiers states. */
+  SOURCE_DESCRIBED_TARGETS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

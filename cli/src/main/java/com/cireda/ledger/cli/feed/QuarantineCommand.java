@@ -156,15 +156,26 @@ public final class QuarantineCommand {
               description =
                   "A reading to select (default: keep all, or withdraw the only one). Repeatable.")
           @Nullable List<String> readingIds,
+      @Option(
+              names = "--vital-status",
+              paramLabel = "alive|deceased",
+              description =
+                  "Required for an item that disputes a recorded death. alive removes it.")
+          QuarantineClient.@Nullable VitalStatus vitalStatus,
       @Parameters(paramLabel = "ITEM", arity = "1..*") List<String> quarantineIds)
       throws IOException {
     if (readingIds != null && (choice == null || quarantineIds.size() != 1)) {
       throw new IllegalArgumentException("--reading needs --choice and exactly one ITEM");
     }
+    if (vitalStatus != null && (choice != null || quarantineIds.size() != 1)) {
+      throw new IllegalArgumentException("--vital-status needs exactly one ITEM, and no --choice");
+    }
     return source.runWithExistingSource(session -> {
       var client = new QuarantineClient(session.api(), session.sourceId());
       for (QuarantineItem item : selectItems(session, quarantineIds)) {
-        if (choice == null) {
+        if (vitalStatus != null) {
+          client.resolveDeath(item.quarantineId(), reason, vitalStatus);
+        } else if (choice == null) {
           client.resolveItem(item.quarantineId(), reason);
         } else {
           client.resolveItem(

@@ -147,7 +147,7 @@ class SampleFilesTest {
                   transport,
                   feed.sourceId,
                   feed.admin.registerDevice(feed.sourceId, feed.sourceId)),
-              new FileTabletStorage(tabletDirectory),
+              FileTabletStorage.openUnencrypted(tabletDirectory),
               () -> now);
       assertThat(tablet.sync().failure()).isNull();
       List<MemberPackage> advised =

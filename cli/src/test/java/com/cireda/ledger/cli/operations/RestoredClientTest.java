@@ -85,6 +85,24 @@ class RestoredClientTest {
   }
 
   @Test
+  void anActionOnALostPackageKeepsItsAuthorAfterALostHandover() throws IOException {
+    cluster.createCaseload("b");
+    syncTablet("first");
+    cluster.createBackup();
+    Tablet tablet = syncTablet("first", "b");
+    recordDecision(tablet, "lost");
+    tablet.sync();
+    recordDecision(tablet, "unsent");
+
+    cluster.restoreBackup();
+    syncTablet("first", "b");
+
+    assertThat(cluster.getAdmin().getAllPages("/v1/members/b/actions", "actions"))
+        .map(action -> action.path("note").asText() + " by " + action.path("clinicianId").asText())
+        .containsExactly("lost by b", "unsent by b");
+  }
+
+  @Test
   void aLostActionPrecedesNewOnesAlthoughAnotherInstallationUsedItsSequence() throws IOException {
     Tablet first = syncTablet("first");
     cluster.createBackup();
@@ -217,7 +235,7 @@ class RestoredClientTest {
       scheduleLargeMembers("large-" + batchIndex + "-");
     }
     recordDecision(syncTablet("first"), "kept");
-    var storage = new FileTabletStorage(directory.resolve("first"));
+    var storage = FileTabletStorage.openUnencrypted(directory.resolve("first"));
     assertThat(storage.loadState().bundle().length())
         .isGreaterThan(StreamReadConstraints.DEFAULT_MAX_STRING_LEN);
 
@@ -411,7 +429,9 @@ class RestoredClientTest {
             cluster.getTransport(), "d", cluster.getAdmin().registerDevice("d", clinicianId));
     var tablet =
         new Tablet(
-            client, new FileTabletStorage(directory.resolve(installation)), InstantSource.system());
+            client,
+            FileTabletStorage.openUnencrypted(directory.resolve(installation)),
+            InstantSource.system());
     assertThat(tablet.sync().failure()).isNull();
     return tablet;
   }

@@ -9,8 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Chart;
+import com.cireda.ledger.client.api.Coding;
+import com.cireda.ledger.client.api.Finding;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.Recommendation;
+import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.FileTabletStorage;
@@ -27,10 +32,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
@@ -110,6 +118,80 @@ class TabletHandoverTest {
     cluster.splitMember(id, id, id + "-b");
     tablet.sync();
     assertThat(storage.loadState().toString()).doesNotContain("Metformin");
+  }
+
+  @Test
+  void aSplitHidesTheObservationOfAConflictingFinding() {
+    var drug = new Coding("http://www.nlm.nih.gov/research/umls/rxnorm", "1747691", "Dolutegravir");
+    tablet.recordFinding(tablet.getPackages().getFirst().payload(), Finding.ofStopped(drug));
+    cluster.splitMember(id, id, id + "-b");
+
+    tablet.sync();
+
+    assertThat(tablet.getOutbox()).hasSize(2).asString().doesNotContain("Dolutegravir", "1747691");
+  }
+
+  @Test
+  void retractingAChartedAllergyAlsoRetractsTheCopyThatItHides() {
+    var allergy = Finding.ofAllergy(new Coding("urn:cireda:text", "latex", "Latex"));
+    for (int count = 0; count < 2; count++) {
+      tablet.recordFinding(tablet.getPackages().getFirst().payload(), allergy);
+    }
+    tablet.sync();
+    assertThat(listAllergies()).hasSize(1);
+
+    tablet.retractFinding(
+        tablet.getPackages().getFirst().payload(), Finding.ofRecorded(listAllergies().getFirst()));
+
+    assertThat(tablet.sync().results()).map(SyncReply.Result::outcome).containsOnly("applied");
+    assertThat(listAllergies()).isEmpty();
+  }
+
+  private List<Recommendation.Evidence> listAllergies() {
+    return tablet.getPackages().getFirst().payload().chart().allergies().items().stream()
+        .map(Chart.Item::fact)
+        .toList();
+  }
+
+  @Test
+  void anExpiryThatPassesOfflineHidesPatientsUntilASyncMovesIt() {
+    var offset = new AtomicReference<>(Duration.ZERO);
+    var client = registerDevice(id, id);
+    InstantSource clock = () -> Instant.now().plus(offset.get());
+    var expiring = new Tablet(client, storage, clock);
+    setExpiry(Duration.ofHours(1));
+    expiring.sync();
+    MemberPackage shown = expiring.getPackages().getFirst().payload();
+
+    offset.set(Duration.ofHours(2));
+
+    assertThat(expiring.getPackages()).isEmpty();
+    assertThat(expiring.getOutbox()).isEmpty();
+    assertThatIllegalStateException()
+        .isThrownBy(() ->
+            expiring.recordDecision(
+                shown, shown.recommendations().getFirst(), Decision.of("accept")));
+    offset.set(Duration.ZERO);
+    var restarted = new Tablet(client, storage, clock);
+    assertThat(restarted.findPackage(id)).as("with the clock set back").isEmpty();
+    setExpiry(Duration.ofHours(3));
+    restarted.sync();
+    assertThat(restarted.getPackages()).hasSize(1);
+  }
+
+  private void setExpiry(Duration remaining) {
+    cluster
+        .getAdmin()
+        .post(
+            "/v1/devices",
+            Map.of("deviceId", id, "clinicianId", id, "expiresAt", Instant.now().plus(remaining)));
+  }
+
+  @Test
+  void noPublicConstructorCreatesAnUnencryptedStorage() {
+    assertThat(FileTabletStorage.class.getConstructors())
+        .isNotEmpty()
+        .allSatisfy(item -> assertThat(item.getParameterTypes()).contains(SecretKey.class));
   }
 
   @Test
@@ -226,7 +308,7 @@ class TabletHandoverTest {
 
   private void relayEncryptedStorage(Path directory, boolean isKeyLost) {
     var key = new SecretKeySpec(new byte[32], "AES");
-    new FileTabletStorage(directory).saveState(storage.loadState());
+    FileTabletStorage.openUnencrypted(directory).saveState(storage.loadState());
     Tablet encrypted =
         new Tablet(
             registerDevice(id, id), new FileTabletStorage(directory, key), InstantSource.system());
@@ -237,7 +319,7 @@ class TabletHandoverTest {
         .allSatisfy(file ->
             assertThat(Files.readString(file.toPath(), StandardCharsets.ISO_8859_1))
                 .doesNotContain(id, "second note"));
-    assertThatThrownBy(new FileTabletStorage(directory)::loadState)
+    assertThatThrownBy(FileTabletStorage.openUnencrypted(directory)::loadState)
         .hasMessageContaining("is encrypted");
     assertThatThrownBy(
             new FileTabletStorage(directory, new SecretKeySpec(new byte[16], "AES"))::loadState)
@@ -245,7 +327,7 @@ class TabletHandoverTest {
     cluster.getAdmin().post("/v1/credentials/revocations", Map.of("kind", "device", "id", id));
 
     Tablet carrier = syncTablet(id + "-2", "carrier", new MemoryTabletStorage());
-    TabletStorage sealedCopies = new FileTabletStorage(directory.resolve("sealed"));
+    TabletStorage sealedCopies = FileTabletStorage.openSealedCopies(directory);
     assertThat(sealedCopies.loadState().toString()).doesNotContain("second note");
     for (int attempt = 0; attempt < 2; attempt++) {
       TabletStorage relayed = isKeyLost ? sealedCopies : new FileTabletStorage(directory, key);

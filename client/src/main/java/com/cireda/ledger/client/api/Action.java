@@ -39,6 +39,21 @@ public record Action(
         finding);
   }
 
+  public Action withoutObservation() {
+    return new Action(
+        sequence,
+        memberId,
+        packageId,
+        recommendationId,
+        recommendationVersion,
+        kind,
+        occurredAt,
+        overrideReason,
+        note,
+        deferUntil,
+        wasConflict);
+  }
+
   /** Creates a decision. */
   public Action(
       long sequence,

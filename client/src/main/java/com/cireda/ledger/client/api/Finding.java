@@ -96,6 +96,10 @@ public record Finding(
         null);
   }
 
+  public Finding withRecordId(String id) {
+    return new Finding(type, system, code, display, value, unit, negated, validFrom, validTo, id);
+  }
+
   /** Returns this finding with {@code time} as its start, unless it has one. */
   public Finding withDefaultTime(Instant time) {
     return new Finding(

@@ -17,7 +17,8 @@ public record SyncReply(
     List<Notice> notices,
     @Nullable String clinicianId,
     @Nullable Instant visitsOmittedFrom,
-    boolean tokenReplaced) {
+    boolean tokenReplaced,
+    @Nullable Instant tokenExpiresAt) {
   public SyncReply {
     results = Json.getOrEmpty(results);
     packages = Json.getOrEmpty(packages);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param cited earlier packages of which the device keeps facts or summaries
  * @param clinicianNotices whether notices cover the clinician's other devices, and conflicts
  * @param chart whether each package has a chart
+ * @param authorId the clinician who recorded all of {@code actions}, if that is known
  */
 public record SyncRequest(
     List<Action> actions,
@@ -25,9 +26,31 @@ public record SyncRequest(
     @Nullable Instant lastVerdictTime,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Held> cited,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean clinicianNotices,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean chart) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean chart,
+    @Nullable String authorId) {
   public SyncRequest {
     cited = Json.getOrEmpty(cited);
+  }
+
+  public SyncRequest(
+      List<Action> actions,
+      List<Held> held,
+      @Nullable String packages,
+      @Nullable Instant noticesAfter,
+      @Nullable Instant lastVerdictTime,
+      List<Held> cited,
+      boolean clinicianNotices,
+      boolean chart) {
+    this(
+        actions,
+        held,
+        packages,
+        noticesAfter,
+        lastVerdictTime,
+        cited,
+        clinicianNotices,
+        chart,
+        null);
   }
 
   public SyncRequest(
@@ -64,7 +87,15 @@ public record SyncRequest(
 
   public SyncRequest withChart() {
     return new SyncRequest(
-        actions, held, packages, noticesAfter, lastVerdictTime, cited, clinicianNotices, true);
+        actions,
+        held,
+        packages,
+        noticesAfter,
+        lastVerdictTime,
+        cited,
+        clinicianNotices,
+        true,
+        authorId);
   }
 
   /** A package that the device holds. */

@@ -102,6 +102,9 @@ public final class CompactCodec {
     if (request.noticesAfter() != null) {
       wire.setNoticesAfter(toMicros(request.noticesAfter()));
     }
+    if (request.authorId() != null) {
+      wire.setAuthorId(request.authorId());
+    }
     if (request.lastVerdictTime() != null) {
       wire.setLastVerdictTime(toMicros(request.lastVerdictTime()));
     }

@@ -32,12 +32,10 @@ public final class FileTabletStorage implements TabletStorage {
   /** Null without a key. The lock of this directory guards its writes. */
   private final @Nullable FileTabletStorage sealedStorage;
 
-  /** Does not encrypt. */
-  public FileTabletStorage(Path directory) {
-    this(directory, new FileCipher(null));
-  }
-
-  /** Encrypts with the AES {@code key}, which the application keeps outside {@code directory}. */
+  /**
+   * Encrypts with the AES {@code key}, which the application keeps outside {@code directory}. Files
+   * that were written without a key are encrypted when they are loaded.
+   */
   public FileTabletStorage(Path directory, SecretKey key) {
     this(directory, new FileCipher(Objects.requireNonNull(key, "key")));
   }
@@ -47,8 +45,17 @@ public final class FileTabletStorage implements TabletStorage {
     this.directory = directory;
     lock = new DirectoryLock(directory);
     stateFile = directory.resolve("state.json");
-    sealedStorage =
-        cipher.key() == null ? null : new FileTabletStorage(directory.resolve("sealed"));
+    sealedStorage = cipher.key() == null ? null : openSealedCopies(directory);
+  }
+
+  /** Whoever can read {@code directory} can read its patients' charts. */
+  public static FileTabletStorage openUnencrypted(Path directory) {
+    return new FileTabletStorage(directory, new FileCipher(null));
+  }
+
+  /** Opens what {@link Tablet#relayActions} can upload from {@code directory} without its key. */
+  public static FileTabletStorage openSealedCopies(Path directory) {
+    return openUnencrypted(directory.resolve("sealed"));
   }
 
   @Override

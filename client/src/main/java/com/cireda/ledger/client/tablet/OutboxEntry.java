@@ -19,6 +19,15 @@ public record OutboxEntry(
     return new OutboxEntry(action, newResult, earlierClinicianId);
   }
 
+  /** Omits the observation of a finding that conflicts with a change of identity. */
+  OutboxEntry withoutForeignFinding() {
+    return action.observation() != null
+            && result != null
+            && "identityChanged".equals(result.reason())
+        ? new OutboxEntry(action.withoutObservation(), result, earlierClinicianId)
+        : this;
+  }
+
   /** Returns this entry without its verdict, to be sent under {@code sequence}. */
   OutboxEntry toPending(long sequence) {
     boolean isConflict = result != null && result.outcome().equals("conflict");

@@ -46,13 +46,26 @@ public final class Tablet {
     return store.getPackages();
   }
 
+  /**
+   * Whether the token's expiry has passed since the last sync. The tablet then lists no package,
+   * notice or action, and records nothing, until a sync reports a later expiry or none.
+   */
+  public boolean hasAccessExpired() {
+    return store.hasAccessExpired();
+  }
+
+  private <T> List<T> hideIfExpired(List<T> items) {
+    return store.hasAccessExpired() ? List.of() : items;
+  }
+
   public Optional<PackageView> findPackage(String memberId) {
     return store.findPackage(memberId);
   }
 
   /** Returns the applied decisions that were later undermined, until they are marked as read. */
   public List<SyncReply.Notice> getUnreadNotices() {
-    return store.getNotices().unread().stream().filter(notice -> notice.reason() == null).toList();
+    return hideIfExpired(
+        store.getNotices().unread().stream().filter(notice -> notice.reason() == null).toList());
   }
 
   /**
@@ -60,7 +73,8 @@ public final class Tablet {
    * are marked as read.
    */
   public List<SyncReply.Notice> getUnreadConflicts() {
-    return store.getNotices().unread().stream().filter(notice -> notice.reason() != null).toList();
+    return hideIfExpired(
+        store.getNotices().unread().stream().filter(notice -> notice.reason() != null).toList());
   }
 
   /** Hides {@code notice} here, and after the next sync from the clinician's other devices. */
@@ -68,14 +82,18 @@ public final class Tablet {
     store.markNoticeRead(notice);
   }
 
-  /** Returns the current clinician's pending and retained actions, in sequence order. */
+  /**
+   * Returns the current clinician's pending and retained actions, in sequence order. A finding that
+   * conflicts with a change of identity has no observation, which may be about another person.
+   */
   public List<OutboxEntry> getOutbox() {
-    return store.getOutbox();
+    return hideIfExpired(
+        store.getOutbox().stream().map(OutboxEntry::withoutForeignFinding).toList());
   }
 
   /** Returns the current clinician's actions that have no verdict. */
   public List<Action> getPendingActions() {
-    return store.getPendingActions();
+    return hideIfExpired(store.getPendingActions());
   }
 
   /** Counts the actions without a verdict, including those of earlier clinicians. */
@@ -88,7 +106,7 @@ public final class Tablet {
    *
    * @throws IllegalArgumentException if the reason or the note exceeds 16 KiB
    * @throws IllegalStateException if a sync has found a revocation or reassignment since {@code
-   *     shown}
+   *     shown}, or if {@link #hasAccessExpired}
    */
   public Action recordDecision(
       MemberPackage shown, Recommendation recommendation, Decision decision) {
@@ -133,9 +151,18 @@ public final class Tablet {
   /**
    * Queues the withdrawal of the clinician's own mistaken {@code finding}: the observation of the
    * action that recorded it, or {@link Finding#ofRecorded}. One that fits several goes to review.
+   * The latter also withdraws the equal findings of this device that it hides in the chart.
    */
   public Action retractFinding(MemberPackage shown, Finding finding) {
     checkSize(finding);
+    synchronized (store) {
+      HiddenCopies.listCopies(finding, shown.memberId(), client.getDeviceId(), store.getOutbox())
+          .forEach(copy -> queueRetraction(shown, copy));
+      return queueRetraction(shown, finding);
+    }
+  }
+
+  private Action queueRetraction(MemberPackage shown, Finding finding) {
     return store.queueAction(
         shown,
         sequence ->

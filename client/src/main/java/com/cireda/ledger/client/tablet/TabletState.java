@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a tablet keeps across restarts.
@@ -20,6 +21,7 @@ import java.util.Objects;
  * @param clockLagMillis how far the device's clock was behind the cluster's at the last download;
  *     negative if it was ahead
  * @param deviceKeys those of each clinician that has synced, the latest last
+ * @param accessDeadline the device time at which the token of the last sync expires
  */
 public record TabletState(
     long lastSequence,
@@ -31,7 +33,8 @@ public record TabletState(
     NoticeInbox notices,
     String bundle,
     long clockLagMillis,
-    List<DeviceKeys> deviceKeys) {
+    List<DeviceKeys> deviceKeys,
+    @Nullable Instant accessDeadline) {
   static final TabletState EMPTY =
       new TabletState(
           0,
@@ -49,6 +52,32 @@ public record TabletState(
     bundle = Objects.requireNonNullElse(bundle, "");
     notices = Objects.requireNonNullElse(notices, NoticeInbox.EMPTY);
     latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
+  }
+
+  /** Creates the state of a device whose token does not expire. */
+  public TabletState(
+      long lastSequence,
+      List<OutboxEntry> outbox,
+      List<SignedPackage> packages,
+      KeySet keys,
+      Instant keysFetchedAt,
+      Instant latestDeviceTime,
+      NoticeInbox notices,
+      String bundle,
+      long clockLagMillis,
+      List<DeviceKeys> deviceKeys) {
+    this(
+        lastSequence,
+        outbox,
+        packages,
+        keys,
+        keysFetchedAt,
+        latestDeviceTime,
+        notices,
+        bundle,
+        clockLagMillis,
+        deviceKeys,
+        null);
   }
 
   /** Creates the state of a device whose clock is not behind. */
@@ -98,7 +127,8 @@ public record TabletState(
         notices,
         "",
         clockLagMillis,
-        deviceKeys);
+        deviceKeys,
+        accessDeadline);
   }
 
   TabletState withOutbox(long sequence, List<OutboxEntry> entries) {
@@ -112,6 +142,7 @@ public record TabletState(
         notices,
         bundle,
         clockLagMillis,
-        deviceKeys);
+        deviceKeys,
+        accessDeadline);
   }
 }

@@ -53,6 +53,7 @@ final class TabletStore {
 
   private Instant savedDeviceTime;
   private long clockLagMillis;
+  private @Nullable Instant accessDeadline;
 
   /** A failed save may have stored its state, with other sequences than those in memory. */
   private boolean hasFailedSave;
@@ -75,16 +76,31 @@ final class TabletStore {
     latestDeviceTime = state.latestDeviceTime();
     savedDeviceTime = latestDeviceTime;
     clockLagMillis = state.clockLagMillis();
+    accessDeadline = state.accessDeadline();
   }
 
   synchronized List<PackageView> getPackages() {
     Function<MemberPackage, PackageView> factory = createViewFactory();
-    return packages.getPackages().stream().map(factory).toList();
+    return isPastDeadline(latestDeviceTime)
+        ? List.of()
+        : packages.getPackages().stream().map(factory).toList();
   }
 
   synchronized Optional<PackageView> findPackage(String memberId) {
     Function<MemberPackage, PackageView> factory = createViewFactory();
-    return packages.findPackage(memberId).map(factory);
+    return packages
+        .findPackage(memberId)
+        .filter(_ -> !isPastDeadline(latestDeviceTime))
+        .map(factory);
+  }
+
+  synchronized boolean hasAccessExpired() {
+    var _ = createViewFactory();
+    return isPastDeadline(latestDeviceTime);
+  }
+
+  private boolean isPastDeadline(Instant deviceTime) {
+    return accessDeadline != null && !deviceTime.isBefore(accessDeadline);
   }
 
   /** Reads the clock, deletes long-expired packages, and stores a reading that ages any other. */
@@ -107,6 +123,7 @@ final class TabletStore {
     if (undeleted.addAll(
             packages.removePackages(
                 held -> certainTime.isAfter(held.expiresAt().plus(EXPIRED_RETENTION))))
+        || isPastDeadline(deviceTime) != isPastDeadline(savedDeviceTime)
         || packages.getPackages().stream()
             .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
       saveState(outbox, packages);
@@ -170,7 +187,12 @@ final class TabletStore {
 
   synchronized void markNoticeRead(SyncReply.Notice notice) {
     saveState(
-        outbox, packages, notices.withRead(notice, deviceId), latestDeviceTime, clockLagMillis);
+        outbox,
+        packages,
+        notices.withRead(notice, deviceId),
+        latestDeviceTime,
+        clockLagMillis,
+        accessDeadline);
   }
 
   synchronized List<OutboxEntry> getOutbox() {
@@ -188,11 +210,10 @@ final class TabletStore {
 
   /** Durably queues the action that {@code factory} creates for the next sequence. */
   synchronized Action queueAction(MemberPackage shown, LongFunction<Action> factory) {
-    if (!shown.systemTime().isAfter(accessEndTime)) {
+    if (!shown.systemTime().isAfter(accessEndTime) || hasAccessExpired()) {
       throw new IllegalStateException(
           "the access of this package's clinician to device " + deviceId + " has ended");
     }
-    var _ = createViewFactory();
     if (hasFailedSave) {
       saveState(outbox, packages);
     }
@@ -213,7 +234,22 @@ final class TabletStore {
         outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null),
         joinPackages(outbox.streamCited(), notices.streamCited()),
         /* clinicianNotices= */ true,
-        /* chart= */ true);
+        /* chart= */ true,
+        actions.isEmpty() ? null : findAuthorId(actions.getFirst()));
+  }
+
+  /** Returns the leading pending actions that have one author, as a request states it. */
+  synchronized List<Action> listSendableActions() {
+    List<Action> pending = outbox.getPendingActions();
+    return pending.stream()
+        .takeWhile(action -> Objects.equals(findAuthorId(action), findAuthorId(pending.getFirst())))
+        .toList();
+  }
+
+  private @Nullable String findAuthorId(Action action) {
+    String authorId =
+        outbox.findEarlierClinicianId(action.sequence()).orElse(notices.clinicianId());
+    return "".equals(authorId) ? null : authorId;
   }
 
   private static List<SyncRequest.Held> joinPackages(
@@ -385,8 +421,18 @@ final class TabletStore {
         downloadTime != null
             ? Duration.between(downloadTime, reply.systemTime()).toMillis()
             : clockLagMillis;
-    saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis);
+    saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis, computeDeadline(reply));
     return ownResults;
+  }
+
+  /** Adds the token's remaining time to the device's clock, so that a constant error cancels. */
+  private @Nullable Instant computeDeadline(SyncReply reply) {
+    if (reply.tokenReplaced()) {
+      return accessDeadline;
+    }
+    return reply.tokenExpiresAt() == null
+        ? null
+        : clock.instant().plus(Duration.between(reply.systemTime(), reply.tokenExpiresAt()));
   }
 
   private List<SyncReply.Result> listOwnResults(SyncReply reply) {
@@ -398,7 +444,7 @@ final class TabletStore {
   }
 
   private void saveState(Outbox newOutbox, PackageStore newPackages) {
-    saveState(newOutbox, newPackages, notices, latestDeviceTime, clockLagMillis);
+    saveState(newOutbox, newPackages, notices, latestDeviceTime, clockLagMillis, accessDeadline);
   }
 
   /** Adopts the arguments only once they are durable. */
@@ -407,7 +453,8 @@ final class TabletStore {
       PackageStore newPackages,
       NoticeInbox newNotices,
       Instant deviceTime,
-      long lagMillis) {
+      long lagMillis,
+      @Nullable Instant deadline) {
     hasFailedSave = true;
     storage.saveState(
         new TabletState(
@@ -420,8 +467,10 @@ final class TabletStore {
             newNotices,
             newPackages.encodeDownload(),
             lagMillis,
-            deviceKeys));
+            deviceKeys,
+            deadline));
     hasFailedSave = false;
+    accessDeadline = deadline;
     clockLagMillis = lagMillis;
     undeleted.clear();
     notices = newNotices;

@@ -159,8 +159,9 @@ final class TabletSync {
   private Exchange planExchange() {
     synchronized (store) {
       List<Action> pending = store.listAllPendingActions();
+      List<Action> sendable = store.listSendableActions();
       BatchLimit.Batch batch =
-          batchLimit.selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending);
+          batchLimit.selectBatch(sendsSingly ? sendable.stream().limit(1).toList() : sendable);
       List<Action> actions = batch.actions();
       boolean isLastBatch =
           actions.size() == pending.size()

@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * What every node knows of the partitions' review items: how many are open, and whom they concern.
@@ -44,6 +45,17 @@ public final class ReviewIndex {
 
   public boolean isRead(ReadNotice notice) {
     return reader.get(Table.READ_NOTICES, encodeReadKey(notice)) != null;
+  }
+
+  /** Returns when {@code notice} was first read, unless it was not, or before that was recorded. */
+  public OptionalLong findReadTime(ReadNotice notice) {
+    byte[] key = encodeReadKey(notice);
+    List<Row> rows =
+        reader.scan(
+            Table.READ_NOTICES, Keys.append(key, 0), Keys.append(key, Long.MAX_VALUE), 1, false);
+    return rows.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(decodeTime(rows.getFirst().key()));
   }
 
   private static byte[] encodeReadKey(ReadNotice notice) {
@@ -104,6 +116,9 @@ public final class ReviewIndex {
     }
     for (ReadNotice notice : change.getReadNoticesList()) {
       writer.put(Table.READ_NOTICES, encodeReadKey(notice), new byte[0]);
+      if (EngineFeature.NOTICE_READ_TIMES.isEnabledIn(engineVersion)) {
+        writer.put(Table.READ_NOTICES, Keys.append(encodeReadKey(notice), systemTime), new byte[0]);
+      }
     }
     getOpenRows().applyChange(change, systemTime, writer);
     if (!change.getResolvedActionKey().isEmpty()) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.service.devices;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Assignments;
 import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.PackageIds;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Which members a clinician visits, and which a device holds. */
 public record CaseloadService(Transactions transactions) {
@@ -40,12 +42,15 @@ public record CaseloadService(Transactions transactions) {
    *
    * @param heldMemberIds those whose packages the last sync issued, or listed as held
    * @param decidedMemberIds those of the uploaded actions, which a tablet retains for 30 days
+   * @param noticeMemberIds those of the notices that it may have received; null before {@link
+   *     EngineFeature#NOTICE_READ_TIMES}
    */
   public record DeviceContents(
       Assignments assignments,
       OptionalLong lastSyncAt,
       Set<String> heldMemberIds,
-      Set<String> decidedMemberIds) {}
+      Set<String> decidedMemberIds,
+      @Nullable Set<String> noticeMemberIds) {}
 
   public AsOf<DeviceContents> readDevice(Principal user, String deviceId, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "readDevice", "", deviceId);
@@ -74,12 +79,20 @@ public record CaseloadService(Transactions transactions) {
         .streamSyncsSince(last == null ? 0 : last.getSystemTime() - ACTION_RETENTION_MICROS)
         .forEach(sync -> decidedIds.addAll(sync.getActionMemberIdsList()));
     decidedIds.removeIf(id -> snapshot.findMember(id) == null);
+    boolean listsNotices = snapshot.getEnvironment().isEnabled(EngineFeature.NOTICE_READ_TIMES);
+    var noticeIds = new TreeSet<String>();
+    if (listsNotices && last != null) {
+      noticeIds.addAll(new HeldNotices(snapshot, assignments).listMemberIds(last.getSystemTime()));
+      noticeIds.removeIf(id -> snapshot.findMember(id) == null);
+    }
     transactions.auditMembers(
-        user, "readDevice", Stream.concat(heldIds.stream(), decidedIds.stream()));
+        user, "readDevice", Stream.of(heldIds, decidedIds, noticeIds).flatMap(Set::stream));
     OptionalLong lastSyncAt =
         last == null ? OptionalLong.empty() : OptionalLong.of(last.getSystemTime());
     return new AsOf<>(
-        snapshot.asOf(), new DeviceContents(assignments, lastSyncAt, heldIds, decidedIds));
+        snapshot.asOf(),
+        new DeviceContents(
+            assignments, lastSyncAt, heldIds, decidedIds, listsNotices ? noticeIds : null));
   }
 
   /** A device can list any package id, but received packages only at the times of its syncs. */

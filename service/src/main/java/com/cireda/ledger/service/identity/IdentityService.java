@@ -46,7 +46,8 @@ public final class IdentityService {
 
   /** Applies a merge or split once, and returns its system time, also on a resend. */
   public long commitChange(Principal user, IdentityChange requested, OptionalLong previewAsOf) {
-    if (requested.getKind() == IdentityChange.Kind.SPLIT) {
+    boolean isSplit = requested.getKind() == IdentityChange.Kind.SPLIT;
+    if (isSplit || previewAsOf.isPresent()) {
       // Its plan must see every acknowledged write, which the local snapshot may lack.
       var _ = transactions.beginRead(user, OptionalLong.empty());
     }
@@ -61,7 +62,9 @@ public final class IdentityService {
             IdentityPlan plan = IdentityPlan.of(snapshot, attributed);
             previewAsOf.ifPresent(time -> PreviewCheck.requireUnchanged(plan, time));
             Proposal proposal = plan.createProposal(splitEffects);
-            previewAsOf.ifPresent(_ -> PreviewCheck.guardProposal(plan, proposal));
+            if (isSplit && previewAsOf.isPresent()) {
+              PreviewCheck.guardProposal(plan, proposal);
+            }
             return proposal;
           }
           if (!toRequest(saved).equals(toRequest(requested))) {

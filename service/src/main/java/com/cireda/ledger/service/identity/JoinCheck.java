@@ -63,22 +63,23 @@ public record JoinCheck(Snapshot snapshot) {
     Member firstMember = findMember(firstId);
     Member secondMember = findMember(secondId);
     boolean isDistinct =
-        (firstMember != null
-                && isDistinct(
-                    firstMember,
-                    secondMember == null ? List.of(secondId) : secondMember.getIdentifiersList()))
-            || (secondMember != null
-                && isDistinct(
-                    secondMember,
-                    firstMember == null ? List.of(firstId) : firstMember.getIdentifiersList()))
-            || (firstMember != null
-                && secondMember != null
-                && snapshot
-                    .catalog()
-                    .getProbableMatches()
-                    .areDistinct(
-                        readIdentity(firstMember), readIdentity(secondMember), snapshot.asOf()));
+        firstMember != null && secondMember != null
+            ? areDistinct(firstMember.getMemberId(), secondMember.getMemberId())
+            : (firstMember != null && isDistinct(firstMember, List.of(secondId)))
+                || (secondMember != null && isDistinct(secondMember, List.of(firstId)));
     return isDistinct ? Optional.of(DISTINCT) : Optional.empty();
+  }
+
+  /** Whether a steward has stated that two members, or one and the other's patient, differ. */
+  public boolean areDistinct(String firstId, String secondId) {
+    Member first = snapshot.getMember(firstId);
+    Member second = snapshot.getMember(secondId);
+    return isDistinct(first, second.getIdentifiersList())
+        || isDistinct(second, first.getIdentifiersList())
+        || snapshot
+            .catalog()
+            .getProbableMatches()
+            .areDistinct(readIdentity(first), readIdentity(second), snapshot.asOf());
   }
 
   /**

@@ -7,6 +7,8 @@ import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.timeline.ChartRecords;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.Timeline;
+import com.cireda.ledger.model.IdentityChange;
+import com.cireda.ledger.model.Link;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.MemberEvent;
 import com.cireda.ledger.model.SplitLease.PackageHolders;
@@ -23,8 +25,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Refuses a split whose members have changed since the steward previewed it. */
-final class PreviewCheck {
+/** Refuses a split, merge or link whose members have changed since the steward previewed it. */
+public final class PreviewCheck {
   private PreviewCheck() {}
 
   /** Makes a write that commits after the plan's snapshot void {@code proposal}. */
@@ -47,8 +49,19 @@ final class PreviewCheck {
         .toList();
   }
 
-  static void requireUnchanged(IdentityPlan plan, long previewAsOf) {
-    Snapshot snapshot = plan.snapshot();
+  /** Refuses {@code link} if its member or its patient is not described as it was compared. */
+  public static void requireUnchanged(Snapshot snapshot, Link link, long previewAsOf) {
+    requireSameMember(snapshot, link.getMemberId(), previewAsOf);
+    var patients = snapshot.catalog().getDirectory().getSourcePatients();
+    if (!patients
+        .getVersion(link.getIdentifier(), snapshot.asOf())
+        .getCurrent()
+        .equals(patients.getVersion(link.getIdentifier(), previewAsOf).getCurrent())) {
+      throw createRefusal(link.getMemberId(), "a candidate with other demographics");
+    }
+  }
+
+  private static void requireSameMember(Snapshot snapshot, String memberId, long previewAsOf) {
     if (previewAsOf > snapshot.asOf()) {
       throw new LedgerException(
           LedgerException.Code.FUTURE_SYSTEM_TIME,
@@ -57,23 +70,37 @@ final class PreviewCheck {
               + " is after the system time "
               + Transactions.formatTime(snapshot.asOf()));
     }
+    if (!MemberVersions.haveSameContent(
+        snapshot.findMember(memberId), snapshot.rewindTo(previewAsOf).findMember(memberId))) {
+      throw createRefusal(memberId, "other identifiers or demographics");
+    }
+  }
+
+  static void requireUnchanged(IdentityPlan plan, long previewAsOf) {
+    Snapshot snapshot = plan.snapshot();
+    boolean isSplit = plan.change().getKind() == IdentityChange.Kind.SPLIT;
     for (String memberId : listMemberIds(plan)) {
+      requireSameMember(snapshot, memberId, previewAsOf);
       Member member = snapshot.findMember(memberId);
-      if (!MemberVersions.haveSameContent(
-          member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
-        throw createRefusal(memberId, "other identifiers or demographics");
-      }
       if (member != null
           && member.getIdentifiersCount() > 0
           && hasFactsSince(snapshot, memberId, previewAsOf)) {
         throw createRefusal(memberId, "new facts");
       }
-      if (hasActionsSince(snapshot, memberId, previewAsOf)) {
+      // The comparison before a merge lists neither actions nor packages.
+      if (isSplit && hasActionsSince(snapshot, memberId, previewAsOf)) {
         throw createRefusal(memberId, "new actions");
       }
-      if (member != null && hasFurtherDevice(snapshot, member, previewAsOf)) {
+      if (isSplit && member != null && hasFurtherDevice(snapshot, member, previewAsOf)) {
         throw createRefusal(memberId, "a package on a further tablet");
       }
+    }
+    String fromId = plan.from().getMemberId();
+    String intoId = plan.into().getMemberId();
+    if (!isSplit
+        && new JoinCheck(snapshot).areDistinct(fromId, intoId)
+        && !new JoinCheck(snapshot.rewindTo(previewAsOf)).areDistinct(fromId, intoId)) {
+      throw createRefusal(fromId, "been stated to be another person");
     }
   }
 
@@ -142,6 +169,6 @@ final class PreviewCheck {
   private static LedgerException createRefusal(String memberId, String change) {
     return new LedgerException(
         LedgerException.Code.PREVIEW_OUTDATED,
-        "member '" + memberId + "' has " + change + " since previewAsOf; preview the split again");
+        "member '" + memberId + "' has " + change + " since previewAsOf; preview it again");
   }
 }

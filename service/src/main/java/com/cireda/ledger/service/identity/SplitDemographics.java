@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ final class SplitDemographics {
   private final Demographics keptDemographics;
   private final Demographics targetDemographics;
 
+  /** Whether the target is new, and starts from a description instead of another member. */
+  private final boolean isTargetDescribed;
+
   SplitDemographics(
       Snapshot snapshot,
       IdentityChange change,
@@ -57,7 +61,13 @@ final class SplitDemographics {
     Member target = snapshot.findMember(change.getIntoMemberId());
     origin = target == null ? findOrigin() : target.getMergedInto().isEmpty() ? null : target;
     keptDemographics = computeKept();
-    targetDemographics = computeTarget(target);
+    Demographics derived = computeTarget(target);
+    Optional<Demographics> stated =
+        target == null && origin == null && !change.hasDemographics()
+            ? findOtherDescription(derived)
+            : Optional.empty();
+    targetDemographics = stated.orElse(derived);
+    isTargetDescribed = change.hasDemographics() || stated.isPresent();
   }
 
   Demographics getKept() {
@@ -106,7 +116,7 @@ final class SplitDemographics {
 
   /** Returns the {@code originMemberId} of a new target. */
   String getOriginId() {
-    return change.hasDemographics() ? "" : Objects.requireNonNullElse(origin, from).getMemberId();
+    return isTargetDescribed ? "" : Objects.requireNonNullElse(origin, from).getMemberId();
   }
 
   /** Lists every moved patient, and the others that change, as they will be. */
@@ -195,6 +205,41 @@ final class SplitDemographics {
     moveUnrecordedWrites(target);
     copyDeath(base.getDemographics(), target);
     return target.build();
+  }
+
+  /**
+   * Returns the latest description of a moved patient that has a name or a birth date of its own.
+   * The {@code copy} of the split member would make that person a namesake.
+   */
+  private Optional<Demographics> findOtherDescription(Demographics copy) {
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.SOURCE_DESCRIBED_TARGETS)) {
+      return Optional.empty();
+    }
+    List<Demographics> descriptions =
+        moved.stream()
+            .sorted(Comparator.comparingLong(SourcePatient::getChangedAt).reversed())
+            .map(SourcePatient::getCurrent)
+            .filter(stated -> !stated.getName().isEmpty())
+            .toList();
+    // The copy may have followed a moved patient's correction.
+    if (descriptions.stream()
+        .anyMatch(stated ->
+            DemographicMatch.hasEqualNames(stated, copy)
+                && !DemographicMatch.of(stated, copy).isContradiction())) {
+      return Optional.empty();
+    }
+    return descriptions.stream()
+        .findFirst()
+        .map(stated -> {
+          Demographics.Builder target = Demographics.newBuilder().setSex("unknown");
+          for (DemographicField field : DemographicField.values()) {
+            if (field.isStated(stated)) {
+              field.setValue(target, field.getValue(stated));
+            }
+          }
+          copyDeath(copy, target);
+          return target.build();
+        });
   }
 
   private Demographics computeKept() {

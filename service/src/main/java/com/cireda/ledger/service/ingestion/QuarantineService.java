@@ -2,6 +2,7 @@ package com.cireda.ledger.service.ingestion;
 
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.QuarantineItem;
+import com.cireda.ledger.service.identity.DeathResolution;
 import com.cireda.ledger.service.records.events.RowLogs;
 import com.cireda.ledger.service.records.splits.SeparatedRecords;
 import com.cireda.ledger.service.transaction.ClaimKeys;
@@ -71,10 +72,11 @@ public final class QuarantineService {
             throw new LedgerException(
                 Code.ALREADY_RESOLVED, "the item was already resolved: " + item.getResolution());
           }
-          var proposal = new Proposal();
           if (!item.getResolution().isEmpty()) {
-            return proposal;
+            return new Proposal();
           }
+          Proposal proposal =
+              DeathResolution.createProposal(snapshot, sourceId, item, request.vitalStatus());
           proposal.claimExclusive(ClaimKeys.hashResolution(sourceId + '/' + quarantineId));
           proposal
               .editCatalog()

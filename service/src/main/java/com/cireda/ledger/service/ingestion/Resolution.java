@@ -2,6 +2,7 @@ package com.cireda.ledger.service.ingestion;
 
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.QuarantineItem;
+import com.cireda.ledger.service.identity.DeathResolution;
 import com.cireda.ledger.service.records.UnorderedRows;
 import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.service.transaction.Snapshot;
@@ -18,8 +19,17 @@ import org.jspecify.annotations.Nullable;
  * @param choice what happens to the readings of {@code readingIds}; the others get the opposite.
  *     Null keeps whatever is effective, and is the only value for an item that is no dispute.
  * @param readingIds empty for all readings
+ * @param vitalStatus null unless the item disputes a recorded death
  */
-public record Resolution(String reason, @Nullable Choice choice, List<String> readingIds) {
+public record Resolution(
+    String reason,
+    @Nullable Choice choice,
+    List<String> readingIds,
+    @Nullable DeathResolution vitalStatus) {
+  public Resolution(String reason, @Nullable Choice choice, List<String> readingIds) {
+    this(reason, choice, readingIds, null);
+  }
+
   /** Whether a reading stays effective. */
   public enum Choice {
     KEEP,
@@ -28,10 +38,14 @@ public record Resolution(String reason, @Nullable Choice choice, List<String> re
 
   /** Returns the text that the item and the audit log keep. */
   String formatText() {
+    String stated =
+        vitalStatus == null
+            ? reason
+            : reason + " [" + vitalStatus.name().toLowerCase(Locale.ROOT) + "]";
     return choice == null
-        ? reason
+        ? stated
         : Stream.concat(Stream.of(choice.name().toLowerCase(Locale.ROOT)), readingIds.stream())
-            .collect(Collectors.joining(" ", reason + " [", "]"));
+            .collect(Collectors.joining(" ", stated + " [", "]"));
   }
 
   /**

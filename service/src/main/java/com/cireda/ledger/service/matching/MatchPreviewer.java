@@ -9,6 +9,7 @@ import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.SourcePatient;
 import com.cireda.ledger.service.identity.IdentityPlan;
+import com.cireda.ledger.service.identity.JoinCheck;
 import com.cireda.ledger.service.identity.LinkPlan;
 import com.cireda.ledger.service.rules.DryRunChanges;
 import com.cireda.ledger.service.transaction.LedgerException;
@@ -94,6 +95,9 @@ final class MatchPreviewer {
               next.getDemographics().hasDeceasedAt()
                   && Stream.concat(Stream.of(member), merged.stream())
                       .anyMatch(side -> !side.getDemographics().hasDeceasedAt()),
+              merged.isPresent()
+                  && snapshot.getEnvironment().isEnabled(EngineFeature.STEWARD_WARNINGS)
+                  && new JoinCheck(snapshot).areDistinct(givingHolder, member.getMemberId()),
               Stream.concat(
                       dryRun
                           .listChanges(

@@ -8,6 +8,7 @@ import com.cireda.ledger.service.identity.IdentityPlan;
 import com.cireda.ledger.service.identity.JoinCheck;
 import com.cireda.ledger.service.identity.LinkPlan;
 import com.cireda.ledger.service.identity.PatientService.Committed;
+import com.cireda.ledger.service.identity.PreviewCheck;
 import com.cireda.ledger.service.ingestion.SplitEffects;
 import com.cireda.ledger.service.transaction.ClaimKeys;
 import com.cireda.ledger.service.transaction.LedgerException;
@@ -51,6 +52,12 @@ public final class MatchService {
    */
   public Committed<List<LinkOutcome>> linkPatients(
       Principal user, List<Link> links, boolean confirm, String reason) {
+    return linkPatients(user, links, confirm, reason, OptionalLong.empty());
+  }
+
+  /** With {@code previewAsOf}, refuses all links if a side of one has changed since then. */
+  public Committed<List<LinkOutcome>> linkPatients(
+      Principal user, List<Link> links, boolean confirm, String reason, OptionalLong previewAsOf) {
     // An outcome that changes nothing has no claim, so it needs every acknowledged write.
     var _ = transactions.beginRead(user, OptionalLong.empty());
     var plan = new LinkPlan(SplitEffects::addEnrolmentEffects);
@@ -63,6 +70,10 @@ public final class MatchService {
                   var accepted = new LinkedHashMap<Identifier, Link>();
                   outcomes.clear();
                   links.forEach(link -> outcomes.add(checkLink(snapshot, link, confirm, accepted)));
+                  previewAsOf.ifPresent(time ->
+                      accepted
+                          .values()
+                          .forEach(link -> PreviewCheck.requireUnchanged(snapshot, link, time)));
                   Proposal proposal = plan.createProposal(snapshot, List.copyOf(accepted.values()));
                   if (transactions.hasRequestId()) {
                     proposal.editCatalog().setPatientReply(encodeOutcomes(outcomes));

@@ -95,14 +95,23 @@ public final class ReadService {
             .filter(item -> item.getPatientIdsCount() > 0 || !item.getContent().isEmpty())
             .map(QuarantineItem::getPatientIdsList)
             .toList());
-    Page<QuarantineItem> result =
-        Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
-    return snapshot.getEnvironment().isEnabled(EngineFeature.LATENT_ITEMS)
-        ? result
-        : new Page<>(
-            result.asOf(),
-            items.stream().map(item -> item.toBuilder().clearDisputedRecordIds().build()).toList(),
-            result.nextCursor());
+    return Page.ofIds(
+        snapshot.asOf(),
+        items.stream().map(item -> removeLaterFields(snapshot, item)).toList(),
+        page.limit(),
+        QuarantineItem::getQuarantineId);
+  }
+
+  /** Removes what the release of {@code snapshot} stored, but did not list. */
+  private static QuarantineItem removeLaterFields(Snapshot snapshot, QuarantineItem item) {
+    QuarantineItem.Builder listed = item.toBuilder();
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.LATENT_ITEMS)) {
+      listed.clearDisputedRecordIds();
+    }
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.STEWARD_WARNINGS)) {
+      listed.clearDisputesDeath();
+    }
+    return listed.build();
   }
 
   /** Lists the rows of a source that exceeded a chart limit, oldest first. */

@@ -25,8 +25,12 @@ public final class LockedTablets {
     REASSIGNED
   }
 
-  /** {@code clinicianId} is the device's clinician if {@code accessEnd} is null, else empty. */
-  public record AccessState(@Nullable AccessEnd accessEnd, String clinicianId) {}
+  /**
+   * @param clinicianId the device's clinician if {@code accessEnd} is null, else empty
+   * @param tokenExpiresAt zero unless the token is valid and expires
+   */
+  public record AccessState(
+      @Nullable AccessEnd accessEnd, String clinicianId, long tokenExpiresAt) {}
 
   private final Transactions transactions;
 
@@ -50,11 +54,12 @@ public final class LockedTablets {
     }
     Credential current = assignments.getCurrent();
     if (device.matchesCredential(current) && !Principal.hasExpired(current, latest.asOf())) {
-      return new AccessState(null, current.getClinicianId());
+      return new AccessState(null, current.getClinicianId(), current.getExpiresAt());
     }
     return new AccessState(
         latest.findReassignmentTime(device).isPresent() ? AccessEnd.REASSIGNED : AccessEnd.EXPIRED,
-        "");
+        "",
+        0);
   }
 
   public List<Recall> readRecalls(

@@ -6,7 +6,6 @@ import com.cireda.ledger.engine.event.VersionId;
 import com.cireda.ledger.engine.reviews.ReviewRows;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.model.DeviceNotices;
-import com.cireda.ledger.model.ReadNotice;
 import com.cireda.ledger.model.ReviewItems;
 import com.cireda.ledger.service.reviews.StoredReview;
 import com.cireda.ledger.service.transaction.Proposal;
@@ -172,15 +171,6 @@ final class NoticeReader {
   }
 
   private boolean isRead(ReviewView view) {
-    return snapshot
-        .catalog()
-        .getReviewIndex()
-        .isRead(
-            ReadNotice.newBuilder()
-                .setClinicianId(clinicianId)
-                .setDeviceId(view.action().deviceId())
-                .setSequence(view.action().action().getSequence())
-                .setSystemTime(view.systemTime())
-                .build());
+    return snapshot.catalog().getReviewIndex().isRead(view.toReadNotice());
   }
 }

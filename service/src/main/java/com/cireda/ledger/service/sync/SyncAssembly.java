@@ -263,7 +263,8 @@ final class SyncAssembly {
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
         visitsOmittedFrom,
         isUploadOnly,
-        unavailableCount);
+        unavailableCount,
+        isUploadOnly ? 0 : assignments.getCurrent().getExpiresAt());
   }
 
   /**
@@ -282,10 +283,20 @@ final class SyncAssembly {
             event != null && event.hasPackage()
                 ? explained.explanation().member()
                 : Demographics.getDefaultInstance(),
-            explained.explanation().cited().toBuilder().setSeverity(Severity.WARNING).build(),
+            explained.explanation().cited().toBuilder()
+                .setSeverity(Severity.WARNING)
+                .setSummary(describeLostSubject(review.action()))
+                .build(),
             List.of(),
             0,
             /* areChangesUnknown= */ false));
+  }
+
+  /** The summary that the clinician saw was lost with its package. */
+  private static String describeLostSubject(ActionView action) {
+    return action.action().hasObservation()
+        ? "A finding"
+        : "Advice of the rule " + action.getCitedVersionId().ruleId();
   }
 
   /** Assembles the packages that fit the reply. {@code versions} has the unread versions. */

@@ -56,6 +56,7 @@ public final class SyncService {
    * @param noticesAfter the system time through which the device has its notices
    * @param statesCursor whether the device sent {@code noticesAfter}
    * @param lastVerdictTime the system time of the last verdict that the device retains, or zero
+   * @param authorId the clinician who recorded all of {@code actions}, or empty if none is stated
    */
   public record Request(
       List<Action> actions,
@@ -65,11 +66,12 @@ public final class SyncService {
       boolean statesCursor,
       long lastVerdictTime,
       Inbox inbox,
-      boolean includeCharts) {
+      boolean includeCharts,
+      String authorId) {
     /** Creates the request of a device that retains no verdict. */
     public Request(
         List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
-      this(actions, held, includePackages, noticesAfter, true, 0, Inbox.DEVICE_ONLY, false);
+      this(actions, held, includePackages, noticesAfter, true, 0, Inbox.DEVICE_ONLY, false, "");
     }
 
     /** Assumes that the device has the notices of the reply that carried its newest package. */
@@ -85,7 +87,8 @@ public final class SyncService {
           false,
           0,
           Inbox.DEVICE_ONLY,
-          false);
+          false,
+          "");
     }
 
     public Request withLastVerdictTime(long systemTime) {
@@ -97,7 +100,8 @@ public final class SyncService {
           statesCursor,
           systemTime,
           inbox,
-          includeCharts);
+          includeCharts,
+          authorId);
     }
 
     public Request withInbox(Inbox replacement) {
@@ -109,12 +113,55 @@ public final class SyncService {
           statesCursor,
           lastVerdictTime,
           replacement,
-          includeCharts);
+          includeCharts,
+          authorId);
+    }
+
+    public Request withAuthor(String clinicianId) {
+      return withActions(actions, clinicianId);
+    }
+
+    private Request withActions(List<Action> replacement, String clinicianId) {
+      return new Request(
+          replacement,
+          held,
+          includePackages,
+          noticesAfter,
+          statesCursor,
+          lastVerdictTime,
+          inbox,
+          includeCharts,
+          clinicianId);
+    }
+
+    /** The token of {@code device} proves a stated author, which no lost package can. */
+    Request applyAuthor(Snapshot snapshot, Principal device) {
+      if (authorId.isEmpty()
+          || snapshot.catalog().getLostIntervals().findLastInterval(snapshot.asOf()).isEmpty()
+          || actions.stream().noneMatch(action -> TabletService.needsAuthor(snapshot, action))) {
+        return this;
+      }
+      Credential credential = device.findValidCredential(snapshot);
+      return credential == null || !credential.getClinicianId().equals(authorId)
+          ? this
+          : withActions(
+              actions.stream()
+                  .map(action -> TabletService.addAuthor(snapshot, action, authorId))
+                  .toList(),
+              authorId);
     }
 
     public Request withoutPackages() {
       return new Request(
-          actions, held, false, noticesAfter, statesCursor, lastVerdictTime, inbox, false);
+          actions,
+          held,
+          false,
+          noticesAfter,
+          statesCursor,
+          lastVerdictTime,
+          inbox,
+          false,
+          authorId);
     }
 
     public Request withCharts(boolean isRequested) {
@@ -126,7 +173,8 @@ public final class SyncService {
           statesCursor,
           lastVerdictTime,
           inbox,
-          isRequested && includePackages);
+          isRequested && includePackages,
+          authorId);
     }
   }
 
@@ -149,7 +197,8 @@ public final class SyncService {
 
   public SyncReply syncDevice(
       Principal device, Request request, RenewalOffer offer, RenderedVersions rendered) {
-    return runSync(new SyncPlan(device, request, offer, null), rendered);
+    Request attributed = request.applyAuthor(transactions.getLocalSnapshot(), device);
+    return runSync(new SyncPlan(device, attributed, offer, null), rendered);
   }
 
   /** Returns the executor of the calling request's blocking steps. */
@@ -211,10 +260,14 @@ public final class SyncService {
       RenewalOffer offer,
       RenderedVersions rendered,
       Executor eventLoop) {
+    Snapshot local = transactions.getLocalSnapshot();
     Optional<SequenceReuseCheck> reuseCheck =
-        SequenceReuseCheck.findCheck(transactions.getLocalSnapshot(), device.id(), request);
+        SequenceReuseCheck.findCheck(local, device.id(), request);
     CompletableFuture<SyncReply> reply =
-        startSync(new SyncPlan(device, request, offer, null), rendered, eventLoop);
+        startSync(
+            new SyncPlan(device, request.applyAuthor(local, device), offer, null),
+            rendered,
+            eventLoop);
     return reuseCheck
         .map(check ->
             reply

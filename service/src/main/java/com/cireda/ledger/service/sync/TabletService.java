@@ -69,15 +69,21 @@ public final class TabletService {
     return transactions.getLocalSnapshot().catalog().getCredentials().getStorageSecret();
   }
 
-  /** {@code storageKeyId} differs for each person who has had {@code clinicianId}. */
-  public record Clinician(String clinicianId, String storageKeyId) {}
+  /**
+   * @param storageKeyId differs for each person who has had {@code clinicianId}
+   * @param tokenExpiresAt zero if the token does not expire
+   */
+  public record Clinician(String clinicianId, String storageKeyId, long tokenExpiresAt) {}
 
   /** Returns the clinician of {@code device}, once the log has confirmed its token. */
   public AsOf<Clinician> confirmClinician(Principal device) {
     Snapshot latest = readLatest();
-    String clinicianId = latest.authenticatePrincipal(device).getClinicianId();
+    Credential credential = latest.authenticatePrincipal(device);
+    String clinicianId = credential.getClinicianId();
     return new AsOf<>(
-        latest.asOf(), new Clinician(clinicianId, getStorageKeyId(latest, clinicianId)));
+        latest.asOf(),
+        new Clinician(
+            clinicianId, getStorageKeyId(latest, clinicianId), credential.getExpiresAt()));
   }
 
   private static String getStorageKeyId(Snapshot snapshot, String clinicianId) {
@@ -194,7 +200,10 @@ public final class TabletService {
         new SyncService.Request(
                 RepeatedActions.markRepeats(
                     new SavedActions(latest, deviceId),
-                    actions.stream().map(authored -> addAuthor(latest, authored)).toList()),
+                    actions.stream()
+                        .map(authored ->
+                            addAuthor(latest, authored.action(), authored.clinicianId()))
+                        .toList()),
                 List.of(),
                 false)
             .withLastVerdictTime(lastVerdictTime));
@@ -210,12 +219,16 @@ public final class TabletService {
         .collect(Collectors.toSet());
   }
 
-  /** Only the encryption shows who recorded an action on a package that a restore lost. */
-  private static Action addAuthor(Snapshot snapshot, AuthoredAction authored) {
-    Action action = authored.action();
+  /** Whether a restore lost the package that would show who recorded {@code action}. */
+  static boolean needsAuthor(Snapshot snapshot, Action action) {
     return snapshot.getEnvironment().isEnabled(EngineFeature.RECORDED_AUTHORS)
-            && snapshot.isLost(PackageIds.parseSystemTime(action.getPackageId()))
-        ? action.toBuilder().setAuthor(authored.clinicianId()).build()
+        && snapshot.isLost(PackageIds.parseSystemTime(action.getPackageId()));
+  }
+
+  /** The caller has proved {@code clinicianId}, by the encryption or the token. */
+  static Action addAuthor(Snapshot snapshot, Action action, String clinicianId) {
+    return needsAuthor(snapshot, action)
+        ? action.toBuilder().setAuthor(clinicianId).build()
         : action;
   }
 

@@ -7,6 +7,11 @@ import java.util.List;
  *
  * @param factCount the effective facts that it would gain
  * @param recordsDeath whether it would become deceased
+ * @param isStatedDistinct whether a steward has stated that the two members are different people
  */
 public record MatchPreview(
-    MatchCandidate candidate, int factCount, boolean recordsDeath, List<RuleChange> changes) {}
+    MatchCandidate candidate,
+    int factCount,
+    boolean recordsDeath,
+    boolean isStatedDistinct,
+    List<RuleChange> changes) {}

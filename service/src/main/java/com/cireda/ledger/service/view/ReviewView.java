@@ -1,6 +1,7 @@
 package com.cireda.ledger.service.view;
 
 import com.cireda.ledger.engine.reviews.ActionReviews;
+import com.cireda.ledger.model.ReadNotice;
 import com.cireda.ledger.model.ReviewItem;
 import com.cireda.ledger.model.ReviewItems;
 import com.cireda.ledger.model.ReviewResolution;
@@ -66,5 +67,15 @@ public record ReviewView(
 
   public static String formatId(ReviewItems row, int index) {
     return ActionReviews.formatReviewId(row, index);
+  }
+
+  /** Returns the mark with which the action's clinician confirms reading this as a notice. */
+  public ReadNotice toReadNotice() {
+    return ReadNotice.newBuilder()
+        .setClinicianId(action.clinicianId())
+        .setDeviceId(action.deviceId())
+        .setSequence(action.action().getSequence())
+        .setSystemTime(systemTime)
+        .build();
   }
 }

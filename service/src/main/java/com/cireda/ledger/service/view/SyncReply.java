@@ -22,6 +22,7 @@ import java.util.OptionalLong;
  *     replaced
  * @param unavailableCount present if an incomplete reply has every recall, and the packages of all
  *     members whose partitions serve; it counts the packages of the others
+ * @param tokenExpiresAt when the device's current token expires, or zero
  */
 public record SyncReply(
     long systemTime,
@@ -38,7 +39,8 @@ public record SyncReply(
     int signingKeyGeneration,
     OptionalLong visitsOmittedFrom,
     boolean isUploadOnly,
-    OptionalInt unavailableCount) {
+    OptionalInt unavailableCount,
+    long tokenExpiresAt) {
   /** Returns the reply to a sync that is saved, but whose verdicts were not ready in time. */
   public static SyncReply ofIncomplete(long systemTime, long acknowledgedThrough) {
     return new SyncReply(
@@ -56,7 +58,8 @@ public record SyncReply(
         0,
         OptionalLong.empty(),
         false,
-        OptionalInt.empty());
+        OptionalInt.empty(),
+        0);
   }
 
   /** Whether {@code packages} and {@code recalls} are valid. */

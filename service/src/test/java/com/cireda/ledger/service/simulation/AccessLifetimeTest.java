@@ -143,7 +143,7 @@ class AccessLifetimeTest {
                 .getTablets()
                 .confirmClinician(access.putDevice(ROOT, "new", "nurse").principal())
                 .value())
-        .isEqualTo(new TabletService.Clinician("nurse", "nurse"));
+        .isEqualTo(new TabletService.Clinician("nurse", "nurse", 0));
   }
 
   @Test

@@ -98,6 +98,9 @@ public final class AccessRoutes {
           json.putSystemTimeOrNull("lastSyncAt", contents.lastSyncAt());
           json.putStrings("heldMemberIds", contents.heldMemberIds());
           json.putStrings("decidedMemberIds", contents.decidedMemberIds());
+          if (contents.noticeMemberIds() != null) {
+            json.putStrings("noticeMemberIds", contents.noticeMemberIds());
+          }
         });
   }
 

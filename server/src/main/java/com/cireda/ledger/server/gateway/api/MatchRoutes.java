@@ -4,6 +4,7 @@ import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.Link;
 import com.cireda.ledger.model.MatchGrade;
 import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.format.IdentityJson;
 import com.cireda.ledger.server.gateway.format.MatchJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -18,6 +19,7 @@ import com.cireda.ledger.service.matching.CandidateService;
 import com.cireda.ledger.service.matching.MatchService;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /** Candidates for a link or a merge, and a steward's decisions about them. */
@@ -87,17 +89,23 @@ public final class MatchRoutes {
   }
 
   private Reply linkPatients(Request request) {
-    record Body(List<Link> links, boolean confirm, String reason) {}
+    record Body(List<Link> links, boolean confirm, String reason, OptionalLong previewAsOf) {}
     Body body =
         request.decodeBody(fields ->
             new Body(
                 fields.getObjects("links", MatchJson.MAX_LINK_COUNT, MatchJson::readLink),
                 fields.getFlag("confirm"),
-                fields.get("reason", Texts::checkReason)));
+                fields.get("reason", Texts::checkReason),
+                IdentityJson.readPreviewTime(fields)));
     var result =
         ledger
             .getMatches(request.computeRequestId())
-            .linkPatients(request.getCaller(), body.links(), body.confirm(), body.reason());
+            .linkPatients(
+                request.getCaller(),
+                body.links(),
+                body.confirm(),
+                body.reason(),
+                body.previewAsOf());
     return Replies.ofCommit(
         result.systemTime(),
         json -> json.putObjects("links", result.value(), MatchJson::writeOutcome));

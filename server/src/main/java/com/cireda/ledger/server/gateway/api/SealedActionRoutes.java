@@ -100,6 +100,7 @@ public final class SealedActionRoutes {
           json.put("sealingKey", BASE64.encodeToString(keys.getSealingKey()));
           json.put("relayGrant", BASE64.encodeToString(keys.deriveRelayGrant(device.id())));
           json.put("uploadGrant", tokens.issueUploadGrant(device));
+          SyncJson.writeExpiry(json, confirmed.value().tokenExpiresAt());
         });
   }
 
@@ -159,6 +160,7 @@ public final class SealedActionRoutes {
         reply.systemTime(),
         json -> {
           json.put("acknowledgedThrough", reply.acknowledgedThrough());
+          SyncJson.writeExpiry(json, access.tokenExpiresAt());
           if (access.accessEnd() != null) {
             json.put("accessEnded", access.accessEnd());
           }

@@ -217,6 +217,9 @@ public final class SourceRoutes {
           if (item.getDisputedRecordIdsCount() > 0) {
             json.putStrings("disputedRecordIds", item.getDisputedRecordIdsList());
           }
+          if (item.getDisputesDeath()) {
+            json.put("disputesDeath", true);
+          }
           if (item.getHoldsWatermark()) {
             json.put("holdsWatermark", true);
           }

@@ -4,6 +4,7 @@ import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.service.identity.DeathResolution;
 import com.cireda.ledger.service.ingestion.DisputedReading;
 import com.cireda.ledger.service.ingestion.Resolution;
 import java.io.IOException;
@@ -16,6 +17,8 @@ public final class DisputeJson {
   private static final int MAX_READING_COUNT = 10_000;
   private static final EnumNames<Resolution.Choice> CHOICES =
       new EnumNames<>(EnumSet.allOf(Resolution.Choice.class));
+  private static final EnumNames<DeathResolution> VITAL_STATUSES =
+      new EnumNames<>(EnumSet.allOf(DeathResolution.class));
 
   private DisputeJson() {}
 
@@ -26,7 +29,10 @@ public final class DisputeJson {
       body.refuseField("readingIds", "needs a choice, and must not be empty");
     }
     return new Resolution(
-        body.get("reason", Texts::checkReason), choice.orElse(null), readingIds.orElse(List.of()));
+        body.get("reason", Texts::checkReason),
+        choice.orElse(null),
+        readingIds.orElse(List.of()),
+        body.find("vitalStatus", VITAL_STATUSES::parse).orElse(null));
   }
 
   public static void writeReading(JsonWriter json, DisputedReading reading) throws IOException {

@@ -21,7 +21,7 @@ public final class IdentityJson {
   public static ChangeRequest readMerge(JsonFields fields) {
     return new ChangeRequest(
         readChange(fields, IdentityChange.Kind.MERGE, "fromMemberId").build(),
-        OptionalLong.empty());
+        readPreviewTime(fields));
   }
 
   public static ChangeRequest readSplit(JsonFields fields) {
@@ -31,12 +31,14 @@ public final class IdentityJson {
                 fields.getObjects(
                     "identifiers", MemberJson.MAX_IDENTIFIER_COUNT, MemberJson::readIdentifier));
     fields.findObject("member", MemberJson::readDemographics).ifPresent(change::setDemographics);
-    return new ChangeRequest(
-        change.build(),
-        fields
-            .find("previewAsOf", Times::parseTime)
-            .map(OptionalLong::of)
-            .orElseGet(OptionalLong::empty));
+    return new ChangeRequest(change.build(), readPreviewTime(fields));
+  }
+
+  public static OptionalLong readPreviewTime(JsonFields fields) {
+    return fields
+        .find("previewAsOf", Times::parseTime)
+        .map(OptionalLong::of)
+        .orElseGet(OptionalLong::empty);
   }
 
   public static void writeChange(JsonWriter json, IdentityChange change) throws IOException {

@@ -63,6 +63,9 @@ public final class MatchJson {
   public static void writePreview(JsonWriter json, MatchPreview preview) throws IOException {
     writeCandidate(json, preview.candidate());
     json.put("factCount", preview.factCount());
+    if (preview.isStatedDistinct()) {
+      json.put("statedDistinct", true);
+    }
     json.put("recordsDeath", preview.recordsDeath());
     json.putObjects("changes", preview.changes(), RuleChangeJson::writeChange);
   }

@@ -57,10 +57,18 @@ public final class SyncJson {
     if (reply.unavailableCount().isPresent()) {
       json.put("unavailableCount", reply.unavailableCount().getAsInt());
     }
+    writeExpiry(json, reply.tokenExpiresAt());
     if (reply.isUploadOnly()) {
       json.put("tokenReplaced", true);
     }
     json.putObjects("notices", reply.notices(), ExplanationJson::writeNotice);
+  }
+
+  /** Writes nothing if {@code tokenExpiresAt} is zero. */
+  public static void writeExpiry(JsonWriter json, long tokenExpiresAt) throws IOException {
+    if (tokenExpiresAt != 0) {
+      json.putTime("tokenExpiresAt", tokenExpiresAt);
+    }
   }
 
   public static void writeResults(JsonWriter json, SyncReply reply) throws IOException {
@@ -89,6 +97,7 @@ public final class SyncJson {
     boolean includesPackages = true;
     boolean includesCharts = false;
     long lastVerdictTime = 0;
+    String authorId = "";
     OptionalLong noticesAfter = OptionalLong.empty();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
@@ -98,6 +107,7 @@ public final class SyncJson {
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
         case "cited" -> reader.readArray(MAX_HELD_COUNT, () -> cited.add(readHeld(reader)));
         case "clinicianNotices" -> followsClinician = reader.getBoolean();
+        case "authorId" -> authorId = reader.getString();
         case "chart" -> includesCharts = reader.getBoolean();
         case "noticesAfter" -> noticesAfter = OptionalLong.of(Times.parseTime(reader.getString()));
         case "lastVerdictTime" -> lastVerdictTime = Times.parseTime(reader.getString());
@@ -112,6 +122,7 @@ public final class SyncJson {
             : new SyncService.Request(actions, held, includesPackages);
     return request
         .withLastVerdictTime(lastVerdictTime)
+        .withAuthor(authorId)
         .withCharts(includesCharts)
         .withInbox(new SyncService.Inbox(followsClinician, cited));
   }

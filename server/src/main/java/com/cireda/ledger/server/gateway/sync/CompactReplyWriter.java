@@ -38,6 +38,9 @@ final class CompactReplyWriter {
     setIfNotEmpty(reply.clinicianId(), wire::setClinicianId);
     reply.visitsOmittedFrom().ifPresent(wire::setVisitsOmittedFrom);
     reply.unavailableCount().ifPresent(wire::setUnavailableCount);
+    if (reply.tokenExpiresAt() != 0) {
+      wire.setTokenExpiresAt(reply.tokenExpiresAt());
+    }
     if (reply.isUploadOnly()) {
       wire.setTokenReplaced(true);
     }

@@ -70,6 +70,7 @@ final class CompactRequestReader {
   private SyncService.Request readRequest() throws IOException {
     long firstSequence = 0;
     long lastVerdictTime = 0;
+    String authorId = "";
     boolean includesPackages = true;
     boolean includesCharts = false;
     boolean followsClinician = false;
@@ -91,6 +92,7 @@ final class CompactRequestReader {
             addElement(cited, readHeld(), "cited", SyncJson.MAX_HELD_COUNT);
         case Wire.SyncRequest.CLINICIAN_NOTICES_FIELD_NUMBER * FIELD ->
             followsClinician = input.readBool();
+        case Wire.SyncRequest.AUTHOR_ID_FIELD_NUMBER * FIELD + DELIMITED -> authorId = readText();
         case Wire.SyncRequest.CHART_FIELD_NUMBER * FIELD -> includesCharts = input.readBool();
         case Wire.SyncRequest.OMIT_PACKAGES_FIELD_NUMBER * FIELD ->
             includesPackages = !input.readBool();
@@ -117,6 +119,7 @@ final class CompactRequestReader {
             : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
     return request
         .withLastVerdictTime(lastVerdictTime)
+        .withAuthor(authorId)
         .withCharts(includesCharts)
         .withInbox(new SyncService.Inbox(followsClinician, cited));
   }

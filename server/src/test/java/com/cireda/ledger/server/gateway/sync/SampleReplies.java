@@ -126,7 +126,8 @@ final class SampleReplies {
         0,
         OptionalLong.empty(),
         false,
-        OptionalInt.empty());
+        OptionalInt.empty(),
+        NOW + 1_000_000);
   }
 
   private static ActionView createResult(long sequence, long systemTime, Verdict.Reason reason) {
