@@ -9,4 +9,6 @@
 **Attempt:** The request equals, byte for byte, that of a tablet that was never reassigned, and the new token says nothing about the lost ones. Leaving both without an author is HIST6 again.
 A fix needs the assignment in the package id, or an author in each action. A relayed sealed copy has its author.
 
+**Since 0.6.0:** Both tablets state `authorId`. If it is not the token's clinician, the action has no author (`RestoredClientTest`). The issue remains for a client that omits it.
+
 **Test:** `FindingReviewTest.anUnsealedActionOfALostAssignmentIsNotTheFirstClinicians`, a known issue.

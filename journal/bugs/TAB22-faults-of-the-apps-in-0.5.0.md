@@ -1,4 +1,4 @@
-# TAB22 to TAB36, CON13 to CON18, AUD6: Faults of the apps in 0.5.0
+# TAB22 to TAB36, CON13 to CON19, AUD6: Faults of the apps in 0.5.0
 
 **Who found it.** Model testers and a model auditor of 0.5.0. [TAB23](TAB23-notice-moves-a-control.md) has its own entry.
 
@@ -15,6 +15,8 @@
 | CON14, CON15 | A merge ignored a death since its comparison, and a recorded distinction | Merges and links take `previewAsOf`. The comparison shows a distinction, and the console asks. |
 | CON18 | A wrongly linked patient was split off as a namesake | The target starts from its source's description. Without one, the preview warns. |
 | TAB25, TAB27, TAB28, TAB34, TAB36, CON17 | Doses looked alike; a pending retraction looked current; no warning before a conflict; an error was quoted as advice; two tabs lost a note or decided twice; a visit 15 hours ago was saved silently | Each is corrected where it is shown. |
+| CON16 | The merge of a member without identifiers could not be undone | A split to that member needs none. |
+| CON19 | A downloaded critical alert stayed "Undelivered" until the next sync | The app syncs again at once, which renews its packages. Counting an issued package as held was rejected: its reply can be lost. A Java program calls `uploadActions`. |
 | TAB29 | No sign that alerts had stopped | The top bar says so after two failed polls. A locked tablet only says that it gives no sign. |
 
 **Test.** `findings-browser`, `console-identity-browser`, `lock-browser` and `locked-faults` in `web`; `TabletHandoverTest` and `RestoredClientTest`.

@@ -135,6 +135,28 @@ describe("a steward", { concurrency: 2 }, () => {
     await waitForText(page, "Merged into");
   });
 
+  test("undoes the merge of a member without identifiers", async (context) => {
+    const { id, callApi, enrollDuplicate, readMember } = await createIdentityCase(context);
+    await enrollDuplicate({ name: "Alma Roe" });
+    const merge = { changeId: id, fromMemberId: `${id}-2`, intoMemberId: id, reason: "A mistake" };
+    await callApi("/v1/identity/merges", merge);
+    const page = await openConsole(context, browser, "steward", `split/${id}`);
+    await page.getByLabel("Target member id").fill(`${id}-2`);
+    await page.getByLabel("Reason").fill("Another person");
+
+    await clickButton(page, "Preview");
+    await clickButton(page, "Perform split");
+
+    await waitForText(page, "Trace of a split");
+    await checkLayout(page, "console-undone-merge");
+    const { name, mergedInto } = await readMember(`${id}-2`);
+    assert.deepEqual([name, mergedInto], ["Alma Roe", null]);
+    const { recommendations } = await callApi<Schemas["Advice"]>(
+      `/v1/members/${id}/recommendations`,
+    );
+    assert.equal(recommendations.length, 1);
+  });
+
   test("splits a wrongly linked patient off under its source's name", async (context) => {
     const { id, callApi, describePatient, readMember } = await createIdentityCase(context);
     const stranger = { name: "Alma Roe", birthDate: "1951-02-03", sex: "female" };

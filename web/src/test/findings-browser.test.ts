@@ -247,6 +247,16 @@ describe("a visit's findings", { concurrency: 2 }, () => {
     await checkLayout(page, "console-confidential");
   });
 
+  test("a critical alert counts as delivered once the tablet has it", async (context) => {
+    const { id, callApi } = await openCaseload(context, browser);
+    await waitForAssertion(async () => {
+      const { recommendations } = await callApi<Schemas["WorklistPage"]>(
+        "/v1/recommendations?severity=critical&delivered=true&limit=100",
+      );
+      assert(recommendations.some(({ memberId }) => memberId === id));
+    });
+  });
+
   test("the top bar says while new alerts do not arrive", async (context) => {
     const { tablet } = await openCaseload(context, browser);
     // `openPage` refuses every poll.

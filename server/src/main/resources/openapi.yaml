@@ -2922,7 +2922,7 @@ components:
             that the reply's notices and conflicts name then count as cited.
         authorId:
           $ref: "#/components/schemas/Id"
-          description: The clinician who recorded all of `actions`. If the token is theirs, they are the author of those whose package a restore lost.
+          description: The clinician who recorded all of `actions`. Those whose package a restore lost get this author if the token is theirs, and otherwise none.
         packages: {enum: [all, none]}
         chart: {type: boolean, description: Asks for a chart in each package.}
         noticesAfter:
@@ -3297,7 +3297,7 @@ components:
       properties:
         changeId: {$ref: "#/components/schemas/Id"}
         memberId: {$ref: "#/components/schemas/Id"}
-        identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}}
+        identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}, description: Empty only to undo the merge of a target that brought none.}
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
         member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, else to what their sources state, else to a copy. An existing target must match, or the reply is 409 memberExists."}

@@ -14,9 +14,6 @@ function createRequest(member: Schemas["Member"], values: FormValues): Schemas["
   const identifiers = getAll("identifier").flatMap(
     (index) => member.identifiers[Number(index)] ?? [],
   );
-  if (identifiers.length === 0) {
-    throw new Error("Select at least one identifier to move");
-  }
   const demographics = {
     name: getText("name"),
     birthDate: getText("birthDate"),
@@ -122,11 +119,18 @@ function SplitForm({ member, edits }: { member: Schemas["Member"]; edits: Edit[]
   const [preview, setPreview] = useState<Preview & { isRenewed: boolean }>();
 
   async function previewSplit(request: Schemas["SplitRequest"], isRenewed: boolean) {
-    setPreview({
-      request,
-      isRenewed,
-      trace: await loadJoined("/v1/identity/splits/preview", request),
-    });
+    const trace = await loadJoined<Preview["trace"]>("/v1/identity/splits/preview", request).catch(
+      (error) => {
+        const lacksIdentifiers =
+          request.identifiers.length === 0 && error instanceof ApiError && error.status === 400;
+        throw lacksIdentifiers
+          ? new Error(
+              "Select at least one identifier to move, or name as the target a member that was merged without any",
+            )
+          : error;
+      },
+    );
+    setPreview({ request, isRenewed, trace });
   }
 
   return (

@@ -101,6 +101,8 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
     packages,
     ownEntries,
     clock?.systemTimeMs ?? 0,
+    // The worklist counts an alert as delivered once a sync has listed its package as held.
+    requestSync,
   );
   const [newAlert] = newAlerts;
 

@@ -1,4 +1,4 @@
-import { useEffect } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { listCurrentItems } from "./dispositions";
 import { saveInBackground } from "./drafts";
 import type { OutboxEntry } from "./outbox";
@@ -7,13 +7,15 @@ import type { ActiveSession } from "./state";
 
 /**
  * Returns the packages with open critical advice that has arrived since the session's first
- * complete download, and a function that marks one member's as seen.
+ * complete download, and a function that marks one member's as seen. `onArrival` is called
+ * whenever such advice has been downloaded.
  */
 export function useNewAlerts(
   session: ActiveSession,
   packages: MemberPackage[],
   ownEntries: OutboxEntry[],
   nowMs: number,
+  onArrival: () => void,
 ) {
   const listKeys = (payload: MemberPackage) =>
     listCurrentItems(payload, ownEntries, nowMs)
@@ -29,6 +31,14 @@ export function useNewAlerts(
       saveInBackground(session, ({ knownAlertKeys = currentKeys }) => ({ knownAlertKeys }));
     }
   }, [needsInitialKeys]);
+
+  const arrivedKeys = useRef(new Set(currentKeys));
+  useLayoutEffect(() => {
+    if (currentKeys.some((key) => !arrivedKeys.current.has(key))) {
+      arrivedKeys.current = new Set([...arrivedKeys.current, ...currentKeys]);
+      onArrival();
+    }
+  });
 
   function markSeen(memberId: string): void {
     const ownKeys = packages.filter((payload) => payload.memberId === memberId).flatMap(listKeys);

@@ -238,6 +238,8 @@ public enum EngineFeature {
   STEWARD_WARNINGS(6),
   /** A split's new target is described as the source of its identifiers states. */
   SOURCE_DESCRIBED_TARGETS(6),
+  /** An action on a lost package stores the author that its sync states, or that it is unproven. */
+  STATED_AUTHORS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

@@ -103,6 +103,23 @@ class RestoredClientTest {
   }
 
   @Test
+  void anActionOfALostAssignmentIsNotTheFirstClinicians() throws IOException {
+    cluster.createCaseload("b");
+    syncTablet("first");
+    cluster.createBackup();
+    recordDecision(syncTablet("first", "b"), "in between");
+    syncTablet("first");
+
+    cluster.restoreBackup();
+    syncTablet("first");
+
+    assertThat(cluster.getAdmin().getAllPages("/v1/members/b/actions", "actions"))
+        .map(action ->
+            action.path("note").asText() + " by " + action.path("clinicianId").asText("nobody"))
+        .containsExactly("in between by nobody");
+  }
+
+  @Test
   void aLostActionPrecedesNewOnesAlthoughAnotherInstallationUsedItsSequence() throws IOException {
     Tablet first = syncTablet("first");
     cluster.createBackup();

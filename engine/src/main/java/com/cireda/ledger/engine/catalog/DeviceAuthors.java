@@ -7,6 +7,17 @@ import java.util.stream.Collectors;
 
 /** Derives which clinician recorded an action of one device. */
 public record DeviceAuthors(Assignments assignments, LostIntervals lostIntervals) {
+  /**
+   * The {@code author} of an action whose request named, without proof, another one than its
+   * token's clinician. No clinicianId has a control character.
+   */
+  public static final String UNPROVEN_AUTHOR = "\n";
+
+  /** Returns the stored author of {@code action}, or empty text if that is unproven. */
+  public static String getProvenAuthor(Action action) {
+    return action.getAuthor().equals(UNPROVEN_AUTHOR) ? "" : action.getAuthor();
+  }
+
   public static DeviceAuthors of(Catalog catalog, String deviceId, long asOf) {
     return new DeviceAuthors(
         catalog.getCredentials().getAssignments(deviceId, asOf), catalog.getLostIntervals());
@@ -23,7 +34,7 @@ public record DeviceAuthors(Assignments assignments, LostIntervals lostIntervals
       return assignments.getClinicianId(issuedAt);
     }
     if (!action.getAuthor().isEmpty()) {
-      return action.getAuthor();
+      return getProvenAuthor(action);
     }
     Set<String> clinicianIds = listClinicianIds(lost.backupTime(), savedAt);
     return clinicianIds.size() == 1 ? Iterables.getOnlyElement(clinicianIds) : "";

@@ -280,8 +280,11 @@ public record IdentityPlan(
 
   private static IdentityPlan planSplit(Snapshot snapshot, IdentityChange requested, Member from) {
     var kept = new ArrayList<>(from.getIdentifiersList());
-    if (requested.getIdentifiersCount() == 0) {
-      throw new LedgerException(Code.INVALID_REQUEST, "identifiers must not be empty");
+    if (requested.getIdentifiersCount() == 0
+        && !isMergedWithoutIdentifiers(snapshot, requested, from)) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "identifiers must not be empty, unless intoMemberId was merged into this member without any");
     }
     for (Identifier identifier : requested.getIdentifiersList()) {
       if (!kept.remove(identifier)) {
@@ -364,6 +367,20 @@ public record IdentityPlan(
         remaining, demographics.listKeptAlternatives(remaining.getDemographics()));
     items.checkDemographics(target, demographics.listTargetAlternatives(target.getDemographics()));
     return of(snapshot, requested, planned, placements, items.getItems());
+  }
+
+  private static boolean isMergedWithoutIdentifiers(
+      Snapshot snapshot, IdentityChange split, Member from) {
+    String targetId = split.getIntoMemberId();
+    return snapshot.findMember(targetId) != null
+        && snapshot
+            .catalog()
+            .getDirectory()
+            .resolveMerges(targetId, snapshot.asOf())
+            .equals(from.getMemberId())
+        && Collections.disjoint(
+            new MemberHistory(snapshot, targetId).listBroughtIdentifiers(),
+            from.getIdentifiersList());
   }
 
   /**

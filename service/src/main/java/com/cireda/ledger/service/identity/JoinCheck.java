@@ -63,7 +63,7 @@ public record JoinCheck(Snapshot snapshot) {
     Member firstMember = findMember(firstId);
     Member secondMember = findMember(secondId);
     boolean isDistinct =
-        firstMember != null && secondMember != null
+        (firstMember != null && secondMember != null)
             ? areDistinct(firstMember.getMemberId(), secondMember.getMemberId())
             : (firstMember != null && isDistinct(firstMember, List.of(secondId)))
                 || (secondMember != null && isDistinct(secondMember, List.of(firstId)));

@@ -26,6 +26,8 @@ public final class LockedTablets {
   }
 
   /**
+   * What the token of an upload grant may still do.
+   *
    * @param clinicianId the device's clinician if {@code accessEnd} is null, else empty
    * @param tokenExpiresAt zero unless the token is valid and expires
    */

@@ -3,6 +3,7 @@ package com.cireda.ledger.service.sync;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.engine.catalog.Catalog;
+import com.cireda.ledger.engine.catalog.DeviceAuthors;
 import com.cireda.ledger.engine.catalog.LostIntervals;
 import com.cireda.ledger.engine.catalog.Schedule;
 import com.cireda.ledger.engine.event.PackageIds;
@@ -142,13 +143,17 @@ public final class SyncService {
         return this;
       }
       Credential credential = device.findValidCredential(snapshot);
-      return credential == null || !credential.getClinicianId().equals(authorId)
-          ? this
-          : withActions(
-              actions.stream()
-                  .map(action -> TabletService.addAuthor(snapshot, action, authorId))
-                  .toList(),
-              authorId);
+      if (credential == null
+          || !snapshot.getEnvironment().isEnabled(EngineFeature.STATED_AUTHORS)) {
+        return this;
+      }
+      String author =
+          credential.getClinicianId().equals(authorId) ? authorId : DeviceAuthors.UNPROVEN_AUTHOR;
+      return withActions(
+          actions.stream()
+              .map(action -> TabletService.addAuthor(snapshot, action, author))
+              .toList(),
+          authorId);
     }
 
     public Request withoutPackages() {

@@ -70,6 +70,8 @@ public final class TabletService {
   }
 
   /**
+   * The holder of a device token.
+   *
    * @param storageKeyId differs for each person who has had {@code clinicianId}
    * @param tokenExpiresAt zero if the token does not expire
    */

@@ -27,7 +27,7 @@ public record ActionAuthors(Snapshot snapshot, Assignments assignments) {
     long citedTime = PackageIds.parseSystemTime(action.action().getPackageId());
     Verdict.Reason reason = action.verdict().getReason();
     if (!action.action().getAuthor().isEmpty()) {
-      return action.action().getAuthor();
+      return DeviceAuthors.getProvenAuthor(action.action());
     }
     if (reason != Verdict.Reason.INVALID && reason != Verdict.Reason.UNKNOWN_PACKAGE) {
       return assignments.getClinicianId(citedTime);

@@ -60,6 +60,32 @@ class SplitTargetTest {
   }
 
   @Test
+  void splitWithoutIdentifiersUndoesOnlyTheMergeOfAMemberWithoutAny() {
+    ledger.editMember("referral", IdentityLedger.MARY);
+    var visit =
+        Visit.newBuilder()
+            .setVisitId("visit1")
+            .setClinicianId("nurse")
+            .setMemberId("referral")
+            .setStart(IdentityLedger.NOW + IdentityLedger.HOUR);
+    ledger.ledger.getSetup().putVisits(ROOT, List.of(visit.build()));
+    ledger.mergeMember("referral", "a");
+    ledger.mergeMember("b", "a");
+    for (String targetId : List.of("b", "c", "new")) {
+      assertThatThrownBy(() -> ledger.splitMember("a", List.of(), targetId))
+          .hasMessageContaining("identifiers must not be empty");
+    }
+
+    ledger.splitMember("a", List.of(), "referral");
+
+    Snapshot snapshot = ledger.readSnapshot();
+    assertThat(snapshot.catalog().getSchedule().listCaseload("nurse", snapshot.asOf()))
+        .containsOnlyKeys("referral");
+    assertThat(snapshot.getMember("referral").getDemographics()).isEqualTo(IdentityLedger.MARY);
+    assertThat(snapshot.getMember("a").getMergedFromList()).containsExactly("b");
+  }
+
+  @Test
   void splitIsRefusedAfterANewAction() {
     var scenario = new ScenarioLedger();
     scenario.enrollMember("m");
