@@ -51,6 +51,10 @@ function isOrder({ type }: Schemas["ChartItem"]): boolean {
   return type === "medicationOrder";
 }
 
+function hasUnknownSupply(item: Schemas["ChartItem"]): boolean {
+  return item.type === "medicationDispense" && !item.daysSupply && !item.validTo && !isDenial(item);
+}
+
 /** Returns all of `items` if none is preferred. */
 function selectPreferred(
   items: Schemas["ChartItem"][],
@@ -215,6 +219,7 @@ function ItemLine(props: {
                 .filter((name) => !groupName.includes(name))
                 .join(": "),
           isDrug && formatFactValue(item),
+          hasUnknownSupply(item) && "supply unknown, so it may have run out",
           item.prescriber,
           item.author ? `Visit by ${item.author}` : item.sourceId,
         ]

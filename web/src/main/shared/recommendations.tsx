@@ -193,6 +193,15 @@ const UNKNOWN_RECORD_LABELS = {
   unlinkedPatient: "Records are probably missing",
 };
 
+function describeUnknownRecord({
+  reason,
+  type,
+}: Pick<Schemas["Fact"], "type"> & { reason: keyof typeof UNKNOWN_RECORD_LABELS }): string {
+  return reason === "unconfirmedOrder" && type === "medicationDispense"
+    ? "Fill with an unknown supply"
+    : UNKNOWN_RECORD_LABELS[reason];
+}
+
 /** Shows the rules that the same records may affect, and those records. */
 function UnassessedRules({ rules }: { rules: Schemas["CannotAssess"][] }) {
   const { records = [], recordCount = 0 } = rules[0] ?? {};
@@ -205,7 +214,7 @@ function UnassessedRules({ rules }: { rules: Schemas["CannotAssess"][] }) {
       <ul class="facts">
         {records.map((record) => (
           <li key={record}>
-            <strong>{UNKNOWN_RECORD_LABELS[record.reason]}:</strong> <FactLine fact={record} />
+            <strong>{describeUnknownRecord(record)}:</strong> <FactLine fact={record} />
           </li>
         ))}
         {recordCount > records.length && <li>and {recordCount - records.length} more</li>}
