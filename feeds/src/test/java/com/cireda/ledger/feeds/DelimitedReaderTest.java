@@ -239,6 +239,24 @@ class DelimitedReaderTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          layouts: [{name: x, patientId: {a: b}}] | layouts.patientId must be a single value
+          layouts: [{name: x, patient: $N}] | layouts.patient must be a block of keys and values
+          layouts: [{actions: {$A: {D: delete}}}] | layouts.actions.$A.D must be one of [original, adjustment, cancellation]
+          version: two | version must be a whole number
+          decimalComma: comma | decimalComma must be true or false
+          """)
+  void namesWhatAMappingMayHave(String text, String expectedMessage) throws IOException {
+    Path file = Files.writeString(directory.resolve("mapping.yaml"), text);
+    assertThatThrownBy(() -> Mapping.read(file))
+        .hasMessageContaining(expectedMessage)
+        .hasMessageNotContaining("com.cireda");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "a, b, c, d,\ne, f, g, h, i",

@@ -2,7 +2,9 @@ package com.cireda.ledger.feeds.csv;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
@@ -11,7 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,6 +183,7 @@ public record Mapping(
     }
   }
 
+  /** Jackson's own messages name Java classes. */
   private static String describeError(JsonProcessingException error) {
     if (error instanceof UnrecognizedPropertyException unknown) {
       return "unknown key '%s'; expected one of %s"
@@ -185,9 +191,27 @@ public record Mapping(
               unknown.getPropertyName(),
               unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList());
     }
+    if (error instanceof MismatchedInputException mismatch) {
+      return mismatch.getPath().stream()
+              .map(JsonMappingException.Reference::getFieldName)
+              .filter(Objects::nonNull)
+              .collect(Collectors.joining("."))
+          + " must be "
+          + describeType(mismatch.getTargetType());
+    }
     return error.getCause() instanceof IllegalArgumentException cause
         ? String.valueOf(cause.getMessage())
         : error.getOriginalMessage();
+  }
+
+  private static String describeType(@Nullable Class<?> type) {
+    if (type == RowAction.class) {
+      return "one of " + Arrays.toString(RowAction.values()).toLowerCase(Locale.ROOT);
+    }
+    if (type == int.class || type == boolean.class) {
+      return type == int.class ? "a whole number" : "true or false";
+    }
+    return type == String.class ? "a single value" : "a block of keys and values";
   }
 
   /** Returns the mapping of the RIF files and of files whose columns are the API's fields. */
