@@ -6,8 +6,10 @@
 
 **Cause:** `Confirmations.reversesContradiction` looks only at new supporting facts. This rule cites every active statement as contradicting, the "taking" too.
 
-**Why it is open:** No code was tried. It was found after this release's engine log had been recorded, and the rule's severity is `info`. A fix must tell a stop from the other cited statements, or each ordinary confirmation would reopen the alert.
+**Fix, in engine version 6:** An affirmation that the rule adds as contradicting evidence also reverses a cited contradiction, if that is a negation or has the qualifier `stopped`. An ordinary confirmation beside a clinic's "taking" keeps the decision, and so does a repeat.
 
 **Cost:** None.
 
-**Test:** `FindingDecisionTest#takingAStoppedDrugOpensItsRefillGap`, a known issue.
+**Test:** `FindingDecisionTest#takingAStoppedDrugOpensItsRefillGap`, which failed as a known issue before, and `takingADrugThatAClinicAffirmsKeepsItsRefillGapDismissed`.
+
+**Lead:** `refill-gap` cites no negation, so "not taking" after a cited "taking" makes no version of it. Changing that would reopen every standing `refill-gap`, whose severity is `info`.

@@ -6,6 +6,8 @@
 
 **Cause:** A negation cancels no order, and the rule does not read the inhibitor's negations.
 
-**Attempt:** Adding `protonPumpInhibitor.negatedMedications().since(protonPumpInhibitor.taking(30))` to `supporting` makes the test and `BundledRulesTest` pass. It was not kept. The logic that decides whether a finding confirms a version (QH1, QH2) has been checked only with negations as contradicting evidence, `SafetyRules` of the checker needs the same change, and no recorded run could follow before the release.
+**Fix:** Version 4 of the rule cites the inhibitor's negations since its order as supporting evidence. The history checker's `SafetyRules` follows.
 
-**Test:** `OpenRuleIssuesTest#anAlertCitesTheNegationOfItsGastroprotection`, expected to fail.
+**Cost:** A rule's version is material, so each standing alert of this rule opens once more after the upgrade.
+
+**Test:** `FindingDecisionTest#notTakingTheGastroprotectionOpensTheBleedingAlert`, and two rows of `rule-cases.csv`.

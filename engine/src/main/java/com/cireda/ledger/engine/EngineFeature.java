@@ -240,6 +240,16 @@ public enum EngineFeature {
   SOURCE_DESCRIBED_TARGETS(6),
   /** An action on a lost package stores the author that its sync states, or that it is unproven. */
   STATED_AUTHORS(6),
+  /** A fill without a supply may last as long as the longest usual one. */
+  UNKNOWN_SUPPLIES(6),
+  /** The diagnosis of an encounter counts from its start, like that of a claim. */
+  ENCOUNTER_DIAGNOSES(6),
+  /** An affirmation that a rule cites as contradicting evidence can reverse a cited stop. */
+  REVERSED_STOPS(6),
+  /** A chart shows a negation beside a statement that was known then, but starts later. */
+  NEGATED_FUTURE_STATEMENTS(6),
+  /** More pairs are probable matches, and a member has a count of its possible ones. */
+  MATCH_POLICY_2(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

@@ -33,6 +33,12 @@ public final class Qualifiers {
   /** The condition ended at an unstated time, for which {@code validTo} is an upper bound. */
   public static final String UNKNOWN_END = "unknownEnd";
 
+  /** The condition is the diagnosis of an encounter, and no entry of a problem list. */
+  public static final String ENCOUNTER_DIAGNOSIS = "encounterDiagnosis";
+
+  /** The source states that the diagnosis of an encounter is still active. */
+  public static final String ACTIVE = "active";
+
   /** The stay ended in death. */
   public static final String DIED = "died";
 

@@ -76,9 +76,13 @@ final class RandomFacts {
           fact.type("medicationDispense")
               .code(Facts.RXNORM, selectItem(List.of("314076", "855332")))
               .daysSupply(30);
-      case 5, 6 ->
-          fact.type(selectItem(List.of("condition", "condition", "claim", "allergy")))
-              .code(ICD, selectItem(CONDITIONS));
+      case 5, 6 -> {
+        fact.type(selectItem(List.of("condition", "condition", "claim", "allergy")))
+            .code(ICD, selectItem(CONDITIONS));
+        if (revision % 2 == 0) {
+          fact.qualifier("encounterDiagnosis");
+        }
+      }
       case 7 -> addRareCode(fact, validFrom);
       default -> addResult(fact);
     }

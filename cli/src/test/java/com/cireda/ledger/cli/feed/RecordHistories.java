@@ -169,7 +169,12 @@ public record RecordHistories(
         .append(fact.path("validFrom").asText(), 5, 10);
     text.append(fact.has("validTo") ? ".." + fact.path("validTo").asText().substring(5, 10) : "");
     text.append(fact.has("daysSupply") ? " " + fact.path("daysSupply") + "d" : "");
-    fact.path("qualifiers").forEach(qualifier -> text.append(' ').append(qualifier.asText()));
+    // Every diagnosis of a visit has encounterDiagnosis, which EncounterDiagnosesTest checks.
+    fact.path("qualifiers")
+        .valueStream()
+        .map(JsonNode::asText)
+        .filter(qualifier -> !qualifier.equals("encounterDiagnosis"))
+        .forEach(qualifier -> text.append(' ').append(qualifier));
     Stream.of("negated", "contradicted")
         .filter(flag -> fact.path(flag).asBoolean())
         .forEach(flag -> text.append(' ').append(flag));

@@ -140,7 +140,7 @@ final class StepwiseFindingApplication extends FindingApplication {
     MemberEvaluation evaluation = createEvaluation(head, chart);
     evaluation.beginFindings(rows::readEvaluation);
     return new UnwrittenChanges(
-        head, evaluation, citableRuleIds, rows, context.environment().rules(), directory);
+        head, evaluation, citableRuleIds, rows, context.environment(), directory);
   }
 
   /** Returns {@code changes}, or their successor if the decision needs them to be written. */

@@ -7,8 +7,8 @@ import com.cireda.ledger.engine.evaluation.MemberEvaluation;
 import com.cireda.ledger.engine.evaluation.RuleEvaluation;
 import com.cireda.ledger.engine.event.FlatState;
 import com.cireda.ledger.engine.event.Recommendations;
+import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.member.MemberStore;
-import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.EvaluationResult;
 import com.cireda.ledger.model.Fact;
@@ -27,7 +27,7 @@ final class UnwrittenChanges {
   private final MemberStore.Head written;
   private final MemberEvaluation evaluation;
   private final EvaluationRows rows;
-  private final RuleBundle rules;
+  private final Environment environment;
   private final Directory directory;
 
   /** The written state with the decisions since. */
@@ -57,13 +57,13 @@ final class UnwrittenChanges {
       MemberEvaluation evaluation,
       Set<String> citableRuleIds,
       EvaluationRows rows,
-      RuleBundle rules,
+      Environment environment,
       Directory directory) {
     this.written = written;
     this.evaluation = evaluation;
     this.citableRuleIds = citableRuleIds;
     this.rows = rows;
-    this.rules = rules;
+    this.environment = environment;
     this.directory = directory;
     state = FlatState.of(written.state());
   }
@@ -155,12 +155,13 @@ final class UnwrittenChanges {
             ? previewed
             : rows.readVersion(
                 Objects.requireNonNull(Recommendations.findStanding(written.state(), ruleId)));
-    String clinicianId = hasRetraction ? null : Confirmations.findConfirmer(earlier, issued, rules);
+    String clinicianId =
+        hasRetraction ? null : Confirmations.findConfirmer(earlier, issued, environment.rules());
     if (clinicianId == null || !confirmers.getOrDefault(ruleId, clinicianId).equals(clinicianId)) {
       return false;
     }
     confirmers.put(ruleId, clinicianId);
-    if (Confirmations.reversesContradiction(earlier, issued, rules, directory)) {
+    if (Confirmations.reversesContradiction(earlier, issued, environment, directory)) {
       reopenedRuleIds.add(ruleId);
     }
     return true;

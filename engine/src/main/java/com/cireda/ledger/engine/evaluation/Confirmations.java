@@ -1,7 +1,9 @@
 package com.cireda.ledger.engine.evaluation;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Directory;
 import com.cireda.ledger.engine.event.PackageIds;
+import com.cireda.ledger.engine.freshness.Environment;
 import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.model.Fact;
@@ -14,6 +16,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -49,39 +53,55 @@ public final class Confirmations {
   }
 
   /**
-   * Whether new support of {@code later} affirms what contradicted {@code earlier}, which may have
+   * Whether new evidence of {@code later} affirms what contradicted {@code earlier}, which may have
    * been the reason for a decision. It does not count if its author has already affirmed it while
    * knowing that contradiction.
    */
   public static boolean reversesContradiction(
       RecommendationVersion earlier,
       RecommendationVersion later,
-      RuleBundle rules,
+      Environment environment,
       Directory directory) {
-    return reversesContradiction(
-        earlier,
-        later,
-        rules,
-        (other, finding) -> wasVisible(other, finding) && wasInChart(other, finding, directory));
+    RuleBundle rules = environment.rules();
+    BiPredicate<Fact, Fact> isAnswered =
+        (other, finding) -> wasVisible(other, finding) && wasInChart(other, finding, directory);
+    // A rule may cite every statement of a drug as contradicting, also those that agree.
+    return affirmsContradicted(
+            earlier, later, RecommendationVersion::getSupportingList, _ -> true, rules, isAnswered)
+        || (environment.isEnabled(EngineFeature.REVERSED_STOPS)
+            && affirmsContradicted(
+                earlier,
+                later,
+                Confirmations::listContradictingAffirmations,
+                Confirmations::isStop,
+                rules,
+                isAnswered));
   }
 
-  /** {@code isAnswered} takes a contradiction and an earlier affirmation. */
-  private static boolean reversesContradiction(
+  /**
+   * Compares the affirmations that {@code later} adds with the contradicting facts of {@code
+   * earlier} that pass {@code isReversible}. {@code isAnswered} takes one of those and an earlier
+   * affirmation.
+   */
+  private static boolean affirmsContradicted(
       RecommendationVersion earlier,
       RecommendationVersion later,
+      Function<RecommendationVersion, List<Fact>> listAffirmations,
+      Predicate<Fact> isReversible,
       RuleBundle rules,
       BiPredicate<Fact, Fact> isAnswered) {
-    Set<Fact> support = Set.copyOf(earlier.getSupportingList());
+    Set<Fact> known = Set.copyOf(listAffirmations.apply(earlier));
     for (Fact added :
-        Iterables.filter(later.getSupportingList(), fact -> !support.contains(fact))) {
+        Iterables.filter(listAffirmations.apply(later), fact -> !known.contains(fact))) {
       List<Fact> affirmations =
-          support.stream()
+          known.stream()
               .filter(fact ->
                   fact.hasOrigin()
                       && fact.getAuthor().equals(added.getAuthor())
                       && hasSameSubject(added, fact, rules))
               .toList();
       if (earlier.getContradictingList().stream()
+          .filter(isReversible)
           .filter(fact ->
               hasSameSubject(added, fact, rules)
                   || negatesClass(fact, added, earlier.getRuleId(), rules))
@@ -92,6 +112,14 @@ public final class Confirmations {
     return false;
   }
 
+  private static List<Fact> listContradictingAffirmations(RecommendationVersion version) {
+    return version.getContradictingList().stream().filter(fact -> !isStop(fact)).toList();
+  }
+
+  private static boolean isStop(Fact fact) {
+    return fact.getNegated() || fact.getQualifiersList().contains("stopped");
+  }
+
   /**
    * Whether a drug, allergen or value supports {@code later} that {@code earlier} does not cite, or
    * cites as contradicted.
@@ -99,7 +127,13 @@ public final class Confirmations {
   static boolean hasNewSupport(
       RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
     Set<Fact> cited = collectEvidence(earlier);
-    return reversesContradiction(earlier, later, rules, Confirmations::wasVisible)
+    return affirmsContradicted(
+            earlier,
+            later,
+            RecommendationVersion::getSupportingList,
+            _ -> true,
+            rules,
+            Confirmations::wasVisible)
         || later.getSupportingList().stream()
             .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
   }

@@ -3,6 +3,8 @@ package com.cireda.ledger.engine.rules;
 import static com.cireda.ledger.engine.rules.TimeFilters.DAY_MICROS;
 
 import com.cireda.ledger.engine.EngineFeature;
+import com.cireda.ledger.model.UnknownRecords.Item.Reason;
+import com.google.common.collect.Lists;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,14 +75,31 @@ final class Coverage {
     if (list.facts().size() < 2) {
       return singleDayResult;
     }
-    List<Dispense> dispenses = listDispenses(list);
+    Object result = compareCoverage(list, percent, singleDayResult, /* isLongest= */ false);
+    List<IndexedFact> unknown =
+        FactList.selectItems(list.facts(), fill -> Supplies.isUnknown(fill, context));
+    return unknown.isEmpty()
+            || result.equals(false)
+            || result.equals(compareCoverage(list, percent, singleDayResult, /* isLongest= */ true))
+        ? result
+        : context.createUnknown(
+            Lists.transform(
+                unknown,
+                fill -> new Candidate(fill, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED)));
+  }
+
+  /** {@code isLongest} selects the usual supply of the fills that state none. */
+  private static Object compareCoverage(
+      FactList list, long percent, Object singleDayResult, boolean isLongest) {
+    EvaluationContext context = list.context();
+    List<Dispense> dispenses = listDispenses(list, isLongest);
     Function<List<Dispense>, Object> comparison =
         items -> compareSupplies(items, percent, singleDayResult, context);
     if (context.isEnabled(EngineFeature.COVERAGE_BISECTION)) {
       return compareByBisection(dispenses, comparison);
     }
     // Earlier engines read each range twice, which counts towards the limit of the DateSearch.
-    var _ = listDispenses(list);
+    var _ = listDispenses(list, isLongest);
     return comparison.apply(dispenses);
   }
 
@@ -151,7 +170,7 @@ final class Coverage {
   }
 
   /** A supply that lasts until its fact's end depends on the fact's partial dates. */
-  private static List<Dispense> listDispenses(FactList list) {
+  private static List<Dispense> listDispenses(FactList list, boolean isLongest) {
     DateSearch search = list.context().getDateSearch();
     var dispenses = new ArrayList<Dispense>(list.facts().size());
     List<IndexedFact> dated =
@@ -166,7 +185,10 @@ final class Coverage {
           startsByDate.computeIfAbsent(fact.fact().getValidFromDate(), _ -> fact.start()));
     }
     for (IndexedFact fact : list.facts()) {
-      long supply = fact.getSupplyMicros(list.context().getFormat());
+      long supply =
+          isLongest && Supplies.isUnknown(fact, list.context())
+              ? Supplies.LONGEST_USUAL_MICROS
+              : fact.getSupplyMicros(list.context().getFormat());
       if (search == null || !fact.hasImpreciseDate()) {
         long start = findCountedStart(fact.start(), countedStarts);
         dispenses.add(new Dispense(new Fill(start, start, supply), null));

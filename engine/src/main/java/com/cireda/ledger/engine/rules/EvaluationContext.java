@@ -111,6 +111,10 @@ final class EvaluationContext {
         .toList();
   }
 
+  int getEngineVersion() {
+    return engineVersion;
+  }
+
   boolean isEnabled(EngineFeature feature) {
     return feature.isEnabledIn(engineVersion);
   }

@@ -19,7 +19,7 @@ sealed interface Horizon {
     boolean hasPassed(IndexedFact drug, long time, BundleFormat format) {
       boolean hasEnded =
           drug.fact().getType() == Fact.Type.MEDICATION_DISPENSE
-              ? drug.start() + Math.max(drug.getSupplyMicros(format), 100 * TimeFilters.DAY_MICROS)
+              ? drug.start() + Math.max(drug.getSupplyMicros(format), Supplies.LONGEST_USUAL_MICROS)
                   <= time - micros
               : drug.fact().hasValidTo();
       return hasEnded && findLastStatedTime(drug) <= time - micros;

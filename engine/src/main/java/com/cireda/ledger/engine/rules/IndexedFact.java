@@ -15,8 +15,6 @@ import java.util.function.Predicate;
 record IndexedFact(
     Fact fact, long arrivalOrder, long start, long end, Classification classification)
     implements Comparable<IndexedFact> {
-  private static final long DEFAULT_SUPPLY_DAYS = 30;
-
   static IndexedFact of(
       Fact fact, long arrivalOrder, DateBound bound, Classification classification) {
     long start = fact.getValidFrom();
@@ -67,7 +65,7 @@ record IndexedFact(
   }
 
   /** From format 2, a supply of zero is a missing one: something was handed over. */
-  private boolean hasStatedSupply(BundleFormat format) {
+  boolean hasStatedSupply(BundleFormat format) {
     return fact.hasDaysSupply() && (fact.getDaysSupply() != 0 || !format.usesTerminology());
   }
 
@@ -83,7 +81,7 @@ record IndexedFact(
       return Math.min(days, TimeFilters.MAX_DAYS) * TimeFilters.DAY_MICROS;
     }
     if (!isSuppliedUntilEnd(format)) {
-      return DEFAULT_SUPPLY_DAYS * TimeFilters.DAY_MICROS;
+      return Supplies.SHORTEST_USUAL_DAYS * TimeFilters.DAY_MICROS;
     }
     // The latest reading of a partial start can follow the end, and must not postpone it.
     long minimum = format.usesTerminology() ? Long.MIN_VALUE : 0;

@@ -105,26 +105,37 @@ final class Selectors {
       drugs = convertToCandidates(drugs, Reason.UNCONFIRMED_ORDER, CourseGaps::isUncertain);
     }
     Predicate<IndexedFact> isEndedByAuthor = AuthorStops.createFilter(codes, shift);
+    Predicate<IndexedFact> hasBegun =
+        fact ->
+            (includesTopical || !isTopical(fact, codes))
+                && !context.isBefore(FactTime.ofStart(fact).plus(shift))
+                && !(readsGaps && CourseGaps.isInGap(fact, shift, context));
+    Predicate<IndexedFact> mayStillLast = Supplies.createDoubtFilter(codes, grace, shift);
     FactList current =
         selectFirstPerSourceAndCode(
             includesTopical ? drugs : separateContradictedRoutes(drugs),
             /* newestFirst= */ true,
             fact -> {
-              if ((!includesTopical && isTopical(fact, codes))
-                  || context.isBefore(FactTime.ofStart(fact).plus(shift))
-                  || (readsGaps && CourseGaps.isInGap(fact, shift, context))) {
+              if (!hasBegun.test(fact)) {
                 return false;
               }
               if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
                 return !hasStopped(fact, shift, context)
                     && (context.isRetainedFill(fact)
-                        || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift)));
+                        || context.isBefore(findSupplyEnd(fact, context).plus(grace + shift))
+                        || (context.isNonExpiring(fact) && Supplies.isUnknown(fact, context)));
               }
               return !isEndedByAuthor.test(fact)
                   && (!fact.fact().hasValidTo()
                       || context.isUnexpired(FactTime.ofEnd(fact).plus(shift)));
             });
-    return addUndatedStops(separateUnconfirmedOrders(current, shift), codes, shift);
+    FactList doubtfulFills =
+        drugs
+            .filter(fact ->
+                mayStillLast.test(fact) && hasBegun.test(fact) && !hasStopped(fact, shift, context))
+            .except(current);
+    return addUndatedStops(
+        addUnconfirmed(separateUnconfirmedOrders(current, shift), doubtfulFills), codes, shift);
   }
 
   private static boolean hasStopped(IndexedFact fill, long shift, EvaluationContext context) {
@@ -160,13 +171,19 @@ final class Selectors {
     FactList stops =
         selectStatements(codes, IndexedFact::isMedication, /* negated= */ true)
             .filter(mayBeCurrent);
-    return current.addCandidates(
-        Stream.concat(
-                stops.facts().stream()
-                    .map(drug ->
-                        new Candidate(drug, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED)),
-                stops.candidates().stream().filter(candidate -> !candidate.isWildcard()))
-            .toList());
+    return addUnconfirmed(current, stops);
+  }
+
+  private static FactList addUnconfirmed(FactList current, FactList drugs) {
+    return drugs.isCertainlyEmpty()
+        ? current
+        : current.addCandidates(
+            Stream.concat(
+                    drugs.facts().stream()
+                        .map(drug ->
+                            new Candidate(drug, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED)),
+                    drugs.candidates().stream().filter(candidate -> !candidate.isWildcard()))
+                .toList());
   }
 
   private static boolean precedesEndAndArrival(
@@ -251,6 +268,8 @@ final class Selectors {
                 .context()
                 .isUnexpired(
                     fact.fact().getType() == Fact.Type.CLAIM
+                            || EncounterDiagnoses.expiresLikeClaim(
+                                fact.fact(), codes.context().getEngineVersion())
                         ? FactTime.ofStart(fact).plus(CLAIM_DIAGNOSIS_MICROS)
                         : FactTime.ofEnd(fact)));
   }

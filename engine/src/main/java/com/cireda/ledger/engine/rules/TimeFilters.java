@@ -54,7 +54,7 @@ final class TimeFilters {
     long window = convertDaysToMicros(days);
     EvaluationContext context = list.context();
     return list.filter(fact ->
-        isOngoing(fact)
+        isOngoing(fact, context)
             || (hasStatedEnd(fact) && context.isUnexpired(FactTime.ofEnd(fact).plus(window)))
             || context.isUnexpired(FactTime.ofStart(fact).plus(window)));
   }
@@ -63,7 +63,8 @@ final class TimeFilters {
   static FactList removeOpenOlderThan(FactList list, long days) {
     long maxAge = convertDaysToMicros(days);
     return list.filter(fact ->
-        !isOngoing(fact) || list.context().isUnexpired(FactTime.ofStart(fact).plus(maxAge)));
+        !isOngoing(fact, list.context())
+            || list.context().isUnexpired(FactTime.ofStart(fact).plus(maxAge)));
   }
 
   /**
@@ -76,6 +77,10 @@ final class TimeFilters {
         fact.getRevision() / 4 == TimeUnit.MICROSECONDS.toMillis(fact.getValidTo())
             && fact.getRecordId().contains("Condition/");
     return fact.hasValidTo() && !endsAtLastUpdate && !indexed.hasQualifier("unknownEnd");
+  }
+
+  private static boolean isOngoing(IndexedFact fact, EvaluationContext context) {
+    return isOngoing(fact) && !EncounterDiagnoses.isEvent(fact.fact(), context.getEngineVersion());
   }
 
   /** Without an end, a state continues, whereas a visit, service or measurement is an instant. */

@@ -18,8 +18,8 @@ final class Candidate {
   /** The group's number, the flags and the content's length, which are all that a reply reads. */
   private static final int PREFIX_BYTES = 2 + Integer.BYTES;
 
-  /** The four hashes, the time, the position, the day count and {@link #plainBytes}. */
-  private static final int SUFFIX_BYTES = 6 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
+  /** The four hashes, the three times, the position, the day count and {@link #plainBytes}. */
+  private static final int SUFFIX_BYTES = 7 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
 
   private static final int ROLE_MASK = 3;
   private static final int FILL_FLAG = 4;
@@ -41,6 +41,9 @@ final class Candidate {
 
   /** The first system time at which its role or series changes. */
   final long nextChange;
+
+  /** See {@link Placement#contestedFrom}. */
+  final long contestedFrom;
 
   private final int dayCount;
 
@@ -74,6 +77,7 @@ final class Candidate {
     this.seriesHash = seriesHash;
     time = placement.time();
     nextChange = placement.findNextChange(asOf);
+    contestedFrom = placement.contestedFrom();
     dayCount = placement.dayCount();
     this.position = position;
     recordHash = RecordFilter.hashRecord(fact) + variantIndex;
@@ -95,6 +99,7 @@ final class Candidate {
     seriesHash = input.getLong();
     time = input.getLong();
     nextChange = input.getLong();
+    contestedFrom = input.getLong();
     dayCount = input.getChar();
     position = input.getLong();
     recordHash = input.getInt();
@@ -121,6 +126,7 @@ final class Candidate {
         .putLong(seriesHash)
         .putLong(time)
         .putLong(nextChange)
+        .putLong(contestedFrom)
         .putChar((char) dayCount)
         .putLong(position)
         .putInt(recordHash)

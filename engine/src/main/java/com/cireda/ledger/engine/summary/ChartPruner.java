@@ -85,9 +85,9 @@ final class ChartPruner {
         kept.add(record);
         continue;
       }
-      // Later rules may read any claim as an allergy, which never ends.
+      // Later rules may read any diagnosis as an allergy, which does not expire.
       ChartSection section =
-          fact.getType() == Fact.Type.CLAIM
+          fact.getType() == Fact.Type.CLAIM || fact.getType() == Fact.Type.CONDITION
               ? ChartSection.ALLERGIES
               : Placement.findSectionOfType(fact.getType());
       Placement placement =

@@ -44,7 +44,7 @@ record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
     } else if (section == ChartSection.RESULTS || section == ChartSection.VITALS) {
       section = findMeasurementSection(fact, section);
     }
-    return section == null ? null : Placement.placeFact(fact, section, asOf, 5);
+    return section == null ? null : Placement.placeFact(fact, section, asOf, engineVersion);
   }
 
   /** A reader takes the type from the message, so an ADT's potassium arrives as a vital sign. */

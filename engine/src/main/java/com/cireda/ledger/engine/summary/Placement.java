@@ -2,6 +2,8 @@ package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.rules.DateBound;
+import com.cireda.ledger.engine.rules.EncounterDiagnoses;
+import com.cireda.ledger.engine.rules.Supplies;
 import com.cireda.ledger.model.Fact;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -11,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time orders the facts of a group
  * @param dayCount how many days from {@code time} its date can mean; 0 for an instant
+ * @param contestedFrom the earliest time of a negation that is shown beside it
  * @param end when the fact is no longer current
  */
-record Placement(ChartSection section, Role role, long time, int dayCount, long end) {
+record Placement(
+    ChartSection section, Role role, long time, int dayCount, long contestedFrom, long end) {
   /** What a fact says about the subject of its group. */
   enum Role {
     MEASUREMENT,
@@ -30,7 +34,6 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
   }
 
   private static final long RECENT_MICROS = TimeUnit.DAYS.toMicros(365);
-  private static final long DEFAULT_SUPPLY_MICROS = TimeUnit.DAYS.toMicros(30);
   private static final long FILL_GRACE_MICROS = TimeUnit.DAYS.toMicros(30);
 
   /** Returns null if {@code section} cannot show {@code fact} from {@code asOf} on. */
@@ -42,7 +45,9 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
             ? 0
             : DateBound.countDays(fact.getValidFromDate());
     // As in the rules, a window counts from the start of a day, but from any instant of a month.
-    long end = computeEnd(fact, section, dayCount > 1 ? getLastTime(start, dayCount) : start);
+    long end =
+        computeEnd(
+            fact, section, dayCount > 1 ? getLastTime(start, dayCount) : start, engineVersion);
     if (EngineFeature.AUTHOR_STOPS.isEnabledIn(engineVersion)
         && section == ChartSection.MEDICATIONS
         && isStop(fact)) {
@@ -54,11 +59,16 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
     } else if (fact.getNegated() || asOf < end) {
       role = fact.getNegated() ? Role.NEGATION : Role.STATEMENT;
     } else if (section == ChartSection.MEDICATIONS && isStop(fact)) {
-      return new Placement(section, Role.NEGATION, fact.getValidTo(), 0, end);
+      return new Placement(section, Role.NEGATION, fact.getValidTo(), 0, fact.getValidTo(), end);
     } else {
       role = fact.getType() == Fact.Type.MEDICATION_DISPENSE ? Role.EXPIRED_FILL : null;
     }
-    return role == null ? null : new Placement(section, role, start, dayCount, end);
+    // A patient can decline an order before its start.
+    long contestedFrom =
+        EngineFeature.NEGATED_FUTURE_STATEMENTS.isEnabledIn(engineVersion)
+            ? Math.min(start, fact.getSystemTime())
+            : start;
+    return role == null ? null : new Placement(section, role, start, dayCount, contestedFrom, end);
   }
 
   /** Returns the last instant that a date of {@code dayCount} days from {@code time} can mean. */
@@ -101,21 +111,30 @@ record Placement(ChartSection section, Role role, long time, int dayCount, long 
   }
 
   /** Returns the time from which {@code fact} is no longer current if it began at {@code start}. */
-  private static long computeEnd(Fact fact, ChartSection section, long start) {
+  private static long computeEnd(Fact fact, ChartSection section, long start, int engineVersion) {
+    if (section == ChartSection.CONDITIONS
+        && EncounterDiagnoses.expiresLikeClaim(fact, engineVersion)) {
+      return start + RECENT_MICROS;
+    }
     return switch (fact.getType()) {
       case LAB, VITAL, CLAIM ->
           section == ChartSection.ALLERGIES ? Long.MAX_VALUE : start + RECENT_MICROS;
-      case MEDICATION_DISPENSE -> computeSupplyEnd(fact, start) + FILL_GRACE_MICROS;
+      case MEDICATION_DISPENSE -> computeSupplyEnd(fact, start, engineVersion) + FILL_GRACE_MICROS;
       default -> fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
     };
   }
 
-  private static long computeSupplyEnd(Fact fill, long start) {
+  private static long computeSupplyEnd(Fact fill, long start, int engineVersion) {
     if (fill.getDaysSupply() > 0) {
       return start + TimeUnit.DAYS.toMicros(fill.getDaysSupply());
     }
-    return fill.hasValidTo() && fill.getValidTo() > fill.getValidFrom()
-        ? fill.getValidTo()
-        : start + DEFAULT_SUPPLY_MICROS;
+    if (fill.hasValidTo() && fill.getValidTo() > fill.getValidFrom()) {
+      return fill.getValidTo();
+    }
+    return start
+        + TimeUnit.DAYS.toMicros(
+            EngineFeature.UNKNOWN_SUPPLIES.isEnabledIn(engineVersion)
+                ? Supplies.LONGEST_USUAL_DAYS
+                : Supplies.SHORTEST_USUAL_DAYS);
   }
 }

@@ -286,12 +286,15 @@ final class SectionBuilder {
     return groups;
   }
 
-  /** Returns the time of the oldest statement by {@link Candidate#codeHash}. */
+  /**
+   * Returns the earliest {@link Candidate#contestedFrom} of the statements by {@link
+   * Candidate#codeHash}.
+   */
   private Map<Long, Long> indexOldestStatementTimes() {
     return candidates.stream()
         .filter(candidate -> candidate.getRole() == Role.STATEMENT)
         .collect(
             Collectors.toMap(
-                candidate -> candidate.codeHash, candidate -> candidate.time, Math::min));
+                candidate -> candidate.codeHash, candidate -> candidate.contestedFrom, Math::min));
   }
 }

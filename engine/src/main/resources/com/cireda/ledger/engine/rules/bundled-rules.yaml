@@ -543,7 +543,7 @@ rules:
       - raasInhibitor.negatedMedications().since(drugs)
 
   - id: anticoagulant-nsaid
-    version: 3
+    version: 4
     title: Anticoagulant with a systemic NSAID
     citations:
       - HL7 Potential Drug-Drug Interaction CDS guide, warfarin and NSAIDs
@@ -554,6 +554,7 @@ rules:
       bleeds: bleeding.events().overlapping(365)
       diagnoses: bleeding.diagnoses()
       steroids: corticosteroid.taking(30)
+      inhibitors: protonPumpInhibitor.taking(30)
     when: anticoagulants.exists() && nsaids.exists()
     findings:
       - when: "!bleeds.isEmpty() || !steroids.isEmpty() || age > 65"
@@ -566,8 +567,9 @@ rules:
       - nsaids
       - "diagnoses.isEmpty() ? bleeds.latest() : diagnoses"
       - steroids
+      - protonPumpInhibitor.negatedMedications().since(inhibitors)
     contradicting:
-      - protonPumpInhibitor.taking(30)
+      - inhibitors
       - anticoagulant.negatedMedications().since(anticoagulants)
       - nsaid.negatedMedications().since(nsaids)
 

@@ -162,6 +162,14 @@ class ChartCompletenessTest {
           a claim rx:308191 9 | ALLERGIES | ''
           a order rx:860975 1; b statement rx:860975 @2027-01-06 negated | MEDICATIONS | a0 b0
           a fill rx:860975 60 supply=90 to=45 qualifier=stopped | MEDICATIONS | ''
+          a fill rx:860975 129 | MEDICATIONS | a0
+          a fill rx:860975 130 | MEDICATIONS | ''
+          a order rx:860975 -1; n statement rx:860975 0 negated | MEDICATIONS | a0 n0
+          a order rx:860975 -1; n statement rx:860975 1 negated | MEDICATIONS | a0
+          a condition icd:J18.9 364 qualifier=encounterDiagnosis | CONDITIONS | a0
+          a condition icd:J18.9 365 qualifier=encounterDiagnosis | CONDITIONS | ''
+          a condition icd:E11.9 900 qualifier=encounterDiagnosis qualifier=active | CONDITIONS | a0
+          a condition icd:Z88.0 900 qualifier=encounterDiagnosis | ALLERGIES | a0
           """)
   void groupsFacts(String facts, ChartSection section, String expectedItems) {
     ChartSummary chart =

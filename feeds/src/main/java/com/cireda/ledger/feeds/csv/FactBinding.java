@@ -211,6 +211,7 @@ final class FactBinding {
               Stream.of(
                       Qualifiers.NON_DRUG,
                       Qualifiers.UNKNOWN_END,
+                      Qualifiers.ENCOUNTER_DIAGNOSIS,
                       Qualifiers.REPEATED_HOUR,
                       Qualifiers.NOT_DISCHARGED,
                       Qualifiers.INFERRED_END)

@@ -10,6 +10,7 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Details;
+import com.cireda.ledger.feeds.EncounterDiagnoses;
 import com.cireda.ledger.feeds.Hemolysis;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.Base;
@@ -211,22 +213,49 @@ final class ClinicalResources {
           "abatement[x] contradicts clinicalStatus, so the condition is loaded as current");
       abatement = null;
     }
+    List<String> qualifiers =
+        Stream.of("unconfirmed", "provisional", "differential")
+            .filter(status -> hasCode(condition.getVerificationStatus(), status))
+            .collect(Collectors.toCollection(ArrayList::new));
+    String oldOnset = null;
+    if (translation.chooseReading(
+        abatement == null && isCurrentEncounterDiagnosis(condition),
+        Translation.Release.V0_5,
+        false)) {
+      qualifiers.add(Qualifiers.ENCOUNTER_DIAGNOSIS);
+      if (hasCode(condition.getClinicalStatus(), "active", "recurrence", "relapse")) {
+        qualifiers.add(Qualifiers.ACTIVE);
+      }
+      String onset = findTime(getEventTime(condition.getOnset()));
+      String recordedAt = findTime(condition.getRecordedDateElement());
+      if (onset != null && recordedAt != null && EncounterDiagnoses.isOldOnset(onset, recordedAt)) {
+        oldOnset = onset;
+      }
+    }
     translateProblem(
         facts,
         "condition",
         currentStage,
         condition.getCode(),
         List.of(),
-        /* details= */ null,
-        Stream.of("unconfirmed", "provisional", "differential")
-            .filter(status -> hasCode(condition.getVerificationStatus(), status))
-            .toList(),
+        oldOnset == null ? null : "Onset: " + oldOnset,
+        qualifiers,
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
         abatement,
-        condition.getOnset(),
+        oldOnset == null ? condition.getOnset() : null,
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
+  }
+
+  /** An undated one cannot count from its encounter. */
+  private static boolean isCurrentEncounterDiagnosis(Condition condition) {
+    List<CodeableConcept> categories = condition.getCategory();
+    return categories.stream().anyMatch(category -> hasCode(category, "encounter-diagnosis"))
+        && categories.stream().noneMatch(category -> hasCode(category, "problem-list-item"))
+        && !hasCode(condition.getClinicalStatus(), "inactive", "remission", "resolved")
+        && !hasCode(condition.getVerificationStatus(), "entered-in-error", "refuted")
+        && findTime(getEventTime(condition.getOnset()), condition.getRecordedDateElement()) != null;
   }
 
   /** An element with only an extension, such as a reason for its absence, has no value. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.EncounterDiagnoses;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Translation;
@@ -120,7 +121,18 @@ final class ListSegments {
       return;
     }
     String recordedAt = context.getRecordedTime();
-    Optional<String> start = segment.findTime(layout.timeField());
+    boolean isEncounterDiagnosis =
+        context.translation.chooseReading(
+            segment.name().equals("DG1") && !VisitSegments.getVisitId(context).isEmpty(),
+            Translation.Release.V0_5,
+            false);
+    Optional<String> start =
+        segment
+            .findTime(layout.timeField())
+            .filter(time ->
+                !isEncounterDiagnosis
+                    || !EncounterDiagnoses.isOldOnset(
+                        time, context.getSegment("PV1").findTime(44).orElse(recordedAt)));
     Observation.Builder fact =
         coding
             .startObservation(layout.type(), context.getPatientId(), recordId, revision)
@@ -137,6 +149,9 @@ final class ListSegments {
     }
     if (segment.name().equals("DG1") && segment.getCode(6).equals("A")) {
       fact.qualifier(Qualifiers.ADMITTING);
+    }
+    if (isEncounterDiagnosis) {
+      fact.qualifier(Qualifiers.ENCOUNTER_DIAGNOSIS);
     }
     addEvent(fact, isEnded ? "change" : chooseAction());
   }

@@ -12,13 +12,14 @@ import java.util.regex.Pattern;
 
 /** Adapts this release's bundled rules to a cluster's history of rules. */
 final class RuleUpgrade {
-  /** The SHA-256 of the bundled rules of 0.1.0 to 0.4.0, without their versions. */
+  /** The SHA-256 of the bundled rules of 0.1.0 to 0.5.0, without their versions. */
   private static final List<String> RELEASED_BUNDLE_DIGESTS =
       List.of(
           "cc95ad010ba8f391d05c15353cc5d832bfdb3b5e956f56598d71a77c364e3221",
           "a71f8fdfd770620d2f95dd1cbc947110322b567c18c6ebe25ecf1279947564b9",
           "c686b6120be7c2289c46bc67db920b58d2d10d6f8da9ada2b0bdadaf19646589",
-          "c46a371bb13e003a3ec30c6057fef2c230ff45bdb4f9eaed7f95010337691598");
+          "c46a371bb13e003a3ec30c6057fef2c230ff45bdb4f9eaed7f95010337691598",
+          "06afcc52221793ae66e85dfc7defeaa23f196ea50421f6848a85e55acd99e201");
 
   private static final Pattern RULE_VERSION =
       Pattern.compile("(- id: (\\S+)\\s+version: )([0-9]+)");

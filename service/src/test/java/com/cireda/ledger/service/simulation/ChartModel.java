@@ -68,8 +68,10 @@ record ChartModel(RuleBundle rules, long time) {
     }
     var shown = new HashSet<>(current);
     selectNewest(group, this::isNegation).stream()
-        .filter(
-            negation -> current.stream().anyMatch(fact -> getTime(fact) <= getLastTime(negation)))
+        .filter(negation ->
+            current.stream()
+                .anyMatch(
+                    fact -> Math.min(getTime(fact), fact.getSystemTime()) <= getLastTime(negation)))
         .forEach(shown::add);
     if (current.stream().noneMatch(ChartModel::isFill)) {
       shown.addAll(selectNewest(group, this::isExpiredFill));
@@ -147,16 +149,19 @@ record ChartModel(RuleBundle rules, long time) {
     return fact.getValidFrom() + period.getValidTo() - period.getValidFrom() - 1;
   }
 
-  /** Every generated fill has a supply. */
+  /** No generated fill states its supply by its end. */
   private static long getEnd(Fact fact) {
     long start = fact.getValidFromDate().length() == 10 ? fact.getValidFrom() : getLastStart(fact);
     if (isFill(fact)) {
-      long graceEnd = start + fact.getDaysSupply() * FactNotation.DAY + MONTH;
+      long graceEnd =
+          start + (fact.hasDaysSupply() ? fact.getDaysSupply() : 100) * FactNotation.DAY + MONTH;
       return fact.hasValidTo() && fact.getQualifiersList().contains("stopped")
           ? Math.min(graceEnd, fact.getValidTo())
           : graceEnd;
     }
-    if (isMeasurement(fact) || fact.getType() == Fact.Type.CLAIM) {
+    if (isMeasurement(fact)
+        || fact.getType() == Fact.Type.CLAIM
+        || (!fact.hasValidTo() && fact.getQualifiersList().equals(List.of("encounterDiagnosis")))) {
       return start + YEAR;
     }
     return fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;

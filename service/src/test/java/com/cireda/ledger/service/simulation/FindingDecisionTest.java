@@ -350,11 +350,10 @@ class FindingDecisionTest {
   }
 
   @Test
-  @KnownIssue(value = "JH1", failure = "disposition after the answer")
   void takingAStoppedDrugOpensItsRefillGap() {
     Device tablet =
         openChart(
-            "a fill rx:314231 150; b fill rx:314231 60; s statement rx:314231 3 qualifier=stopped to=-20");
+            "a fill rx:314231 150 supply=30; b fill rx:314231 60 supply=30; s statement rx:314231 3 qualifier=stopped to=-20");
     assertThat(visits.scenario.formatStanding("a", "refill-gap")).contains("-s");
     tablet.dismissAlert("a", "refill-gap");
     tablet.recordFinding("a", "statement rx:314231 0");
@@ -363,6 +362,39 @@ class FindingDecisionTest {
     assertThat(getDisposition(tablet, "refill-gap"))
         .as("disposition after the answer")
         .isEqualTo(Disposition.OPEN);
+
+    tablet.dismissAlert("a", "refill-gap");
+    tablet.recordFinding("a", "statement rx:314231 0");
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "refill-gap"))
+        .as("disposition after a repeated answer")
+        .isEqualTo(Disposition.DISMISSED);
+  }
+
+  @Test
+  void takingADrugThatAClinicAffirmsKeepsItsRefillGapDismissed() {
+    Device tablet =
+        openChart(
+            "a fill rx:314231 150 supply=30; b fill rx:314231 60 supply=30; s statement rx:314231 3");
+    tablet.dismissAlert("a", "refill-gap");
+    tablet.recordFinding("a", "statement rx:314231 0");
+
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "refill-gap")).isEqualTo(Disposition.DISMISSED);
+  }
+
+  @Test
+  void notTakingTheGastroprotectionOpensTheBleedingAlert() {
+    Device tablet = openChart("w order rx:855332 5; n order rx:310965 5; ppi order rx:7646 5");
+    tablet.dismissAlert("a", "anticoagulant-nsaid");
+    tablet.recordFinding("a", "statement rx:7646 0 negated");
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "anticoagulant-nsaid")).isEqualTo(Disposition.OPEN);
+
+    tablet.dismissAlert("a", "anticoagulant-nsaid");
+    tablet.recordFinding("a", "statement rx:855332 0");
+    assertThat(tablet.syncActions()).containsOnly("APPLIED");
+    assertThat(getDisposition(tablet, "anticoagulant-nsaid")).isEqualTo(Disposition.DISMISSED);
   }
 
   @Test

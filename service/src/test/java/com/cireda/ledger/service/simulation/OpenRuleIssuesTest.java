@@ -23,21 +23,6 @@ class OpenRuleIssuesTest {
   }
 
   @Test
-  @KnownIssue(value = "JR5", failure = "evidence of the alert")
-  void anAlertCitesTheNegationOfItsGastroprotection() {
-    var scenario = new ScenarioLedger();
-    scenario.enrollMember("a");
-    scenario.ingestFacts("a", "w order rx:855332 5; n order rx:310965 5; ppi order rx:7646 5");
-    assertThat(scenario.formatStanding("a", "anticoagulant-nsaid")).contains("-ppi");
-
-    scenario.ingestFacts("a", "notTaking statement rx:7646 1 negated");
-
-    assertThat(scenario.formatStanding("a", "anticoagulant-nsaid"))
-        .as("evidence of the alert")
-        .contains("notTaking");
-  }
-
-  @Test
   @KnownIssue(value = "RD24", failure = "the outdated bundle is refused")
   void anOutdatedBundleDoesNotRestoreARuleThatItsTokenRemoved() {
     String base = RuleBundles.readBundledSource();

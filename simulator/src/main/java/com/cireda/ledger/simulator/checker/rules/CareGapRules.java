@@ -190,6 +190,23 @@ final class CareGapRules {
   }
 
   private static Truth detectGap(Terms terms, List<Fact> fills) {
+    ToLongFunction<Fact> getSupply = fill -> Math.max(0, fill.getSupplyEnd() - fill.validFrom());
+    Truth gap = detectGap(terms, fills, getSupply);
+    return gap == Truth.FALSE
+            || fills.stream().noneMatch(Fact::hasUnknownSupply)
+            || gap
+                == detectGap(
+                    terms,
+                    fills,
+                    fill ->
+                        fill.hasUnknownSupply()
+                            ? Terms.LONGEST_SUPPLY
+                            : getSupply.applyAsLong(fill))
+        ? gap
+        : terms.markUnknown(true);
+  }
+
+  private static Truth detectGap(Terms terms, List<Fact> fills, ToLongFunction<Fact> getSupply) {
     ToLongFunction<Fact> getTime = fill -> findCountedTime(fill, fills);
     NavigableMap<Long, List<Fact>> fillsByDay = new TreeMap<>();
     fills.forEach(fill ->
@@ -203,11 +220,7 @@ final class CareGapRules {
     long supplyEnd = firstFillTime;
     long totalSupply = 0;
     for (List<Fact> sameDay : fillsByDay.values()) {
-      long supply =
-          sameDay.stream()
-              .mapToLong(fill -> Math.max(0, fill.getSupplyEnd() - fill.validFrom()))
-              .max()
-              .orElseThrow();
+      long supply = sameDay.stream().mapToLong(getSupply).max().orElseThrow();
       supplyEnd = Math.max(supplyEnd, getEarliestTime(sameDay, getTime)) + supply;
       totalSupply += supply;
     }

@@ -46,16 +46,18 @@ public record Confirmation(Truth continuesVersion, Truth reopensVersion) {
                       facts,
                       other -> Truth.of(!other.negated()).and(hasSameSubject(fact, other))));
     }
+    // As contradicting evidence, the finding reverses only a stop.
+    boolean isSupport = after.supporting().contains(finding.toEvidence());
+    Set<Evidence> affirmations = isSupport ? before.supporting() : before.contradicting();
     return new Confirmation(
         continues,
-        after.supporting().contains(finding.toEvidence())
-            ? testAny(
-                before.contradicting(),
-                facts,
-                other ->
-                    isContradiction(other, finding)
-                        .and(isAnswered(other, finding, before, facts).not()))
-            : Truth.FALSE);
+        testAny(
+            before.contradicting(),
+            facts,
+            other ->
+                Truth.of(isSupport || other.negated() || other.qualifiers().contains("stopped"))
+                    .and(isContradiction(other, finding))
+                    .and(isAnswered(other, finding, affirmations, facts).not())));
   }
 
   private static boolean isAffirmation(Fact fact) {
@@ -75,12 +77,15 @@ public record Confirmation(Truth continuesVersion, Truth reopensVersion) {
    * contradiction}.
    */
   private static Truth isAnswered(
-      Fact contradiction, Fact finding, Conclusion before, Function<Evidence, Fact> facts) {
+      Fact contradiction,
+      Fact finding,
+      Set<Evidence> affirmations,
+      Function<Evidence, Fact> facts) {
     return testAny(
-        before.supporting(),
+        affirmations,
         facts,
         own ->
-            own.author().equals(finding.author())
+            own.author().equals(finding.author()) && !own.negated()
                 ? hasSameSubject(own, finding)
                     .and(
                         own.isFromSameDevice(contradiction)
@@ -95,7 +100,7 @@ public record Confirmation(Truth continuesVersion, Truth reopensVersion) {
       return Truth.FALSE;
     }
     if (first.system().equals(second.system())
-        && first.qualifiers().equals(second.qualifiers())
+        && first.qualifiers().contains("topical") == second.qualifiers().contains("topical")
         && DrugProducts.findStandardCode(first.code())
             .equals(DrugProducts.findStandardCode(second.code()))) {
       return Truth.TRUE;

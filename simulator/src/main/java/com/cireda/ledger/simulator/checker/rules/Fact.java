@@ -158,7 +158,8 @@ public record Fact(
       case "claim" -> system.endsWith("icd-10-cm") ? yearEnd : Micros.MIN;
       case "medicationDispense" ->
           daysSupply == null ? Micros.MIN : validFrom + (daysSupply + 30) * Micros.DAY;
-      case "medicationOrder", "medicationStatement", "allergy", "condition" -> validTo;
+      case "condition" -> expiresLikeClaim() && !code.startsWith("Z88") ? yearEnd : validTo;
+      case "medicationOrder", "medicationStatement", "allergy" -> validTo;
       default -> Micros.MIN;
     };
   }
@@ -211,6 +212,25 @@ public record Fact(
     return validFromEnd - validFrom > 2 * Micros.DAY;
   }
 
+  boolean hasUnknownSupply() {
+    return isDispense()
+        && (daysSupply == null || daysSupply == 0)
+        && (validTo == Micros.NEVER || validTo == validFrom);
+  }
+
+  /** Whether this is the diagnosis of an encounter, which has no end and is an event. */
+  boolean isEncounterDiagnosis() {
+    return type.equals("condition")
+        && validTo == Micros.NEVER
+        && qualifiers.contains("encounterDiagnosis");
+  }
+
+  /** Whether this is a current diagnosis for 365 days. */
+  boolean expiresLikeClaim() {
+    return type.equals("claim") || (isEncounterDiagnosis() && !qualifiers.contains("active"));
+  }
+
+  /** An unknown supply counts as 30 days. */
   long getSupplyEnd() {
     if (daysSupply != null && daysSupply != 0) {
       return validFrom + daysSupply * Micros.DAY;

@@ -91,17 +91,32 @@ final class SafetyRules {
                   ? selectLatest(terms.selectOverlapping(365, ValueSet.BLEEDING))
                   : diagnoses;
           List<Fact> steroids = terms.selectActiveMedications(ValueSet.CORTICOSTEROID);
+          List<Fact> inhibitors = terms.selectActiveMedications(ValueSet.PROTON_PUMP_INHIBITOR);
           if (!terms.hasReachedAge(66) && steroids.isEmpty()) {
+            var _ =
+                terms.markUnknown(
+                    bleeds.isEmpty()
+                        && terms.hasDoubtfulFill(
+                            filterFacts(
+                                terms.getFacts(ValueSet.CORTICOSTEROID),
+                                fact -> !fact.qualifiers().contains("topical")),
+                            false));
             terms.markPossible(
-                bleeds, fact -> terms.isRecentDiagnosis(fact) || terms.isCurrent(fact, false, 0));
+                bleeds,
+                fact -> terms.isRecentDiagnosis(fact) || terms.mayBeCurrent(fact, false, 0));
           }
           return createFinding(
               terms.hasReachedAge(66) || !bleeds.isEmpty() || !steroids.isEmpty()
                   ? "critical"
                   : "warning",
-              List.of(anticoagulants, nsaids, bleeds, steroids),
               List.of(
-                  terms.selectActiveMedications(ValueSet.PROTON_PUMP_INHIBITOR),
+                  anticoagulants,
+                  nsaids,
+                  bleeds,
+                  steroids,
+                  terms.selectNegatedSince(ValueSet.PROTON_PUMP_INHIBITOR, inhibitors)),
+              List.of(
+                  inhibitors,
                   terms.selectNegatedSince(ValueSet.ANTICOAGULANT, anticoagulants),
                   terms.selectNegatedSince(ValueSet.NSAID, nsaids)));
         });
@@ -201,8 +216,30 @@ final class SafetyRules {
     List<Fact> sharedCodeClass = terms.selectSharedCodeClass();
     matcher.accept(sharedCodeClass, sharedCodeClass);
     return new Outcome(
-        terms.containsAny(supporting).or(terms.markUnknown(mayMatchUnknownRecord(terms))),
+        terms
+            .containsAny(supporting)
+            .or(terms.markUnknown(mayMatchUnknownRecord(terms) || mayMatchDoubtfulFill(terms))),
         () -> createFinding("critical", List.of(supporting), List.of(contradicting)));
+  }
+
+  private static boolean mayMatchDoubtfulFill(Terms terms) {
+    return filterFacts(terms.getAllFacts(), Fact::hasUnknownSupply).stream()
+        .anyMatch(fill -> {
+          List<ValueSet> sets = ValueSet.findAll(fill);
+          var allergens =
+              filterFacts(
+                  terms.getAllFacts(),
+                  fact ->
+                      fact.type().equals("allergy") && fact.getCodeKey().equals(fill.getCodeKey()));
+          ALLERGIES_BY_DRUG_CLASS.forEach((drugSet, allergySet) -> {
+            if (sets.contains(drugSet)) {
+              allergens.addAll(terms.getFacts(allergySet));
+            }
+          });
+          return !terms.selectAllergies(allergens).isEmpty()
+              && terms.selectActiveMedicationsOfAnyRoute(List.of(fill)).isEmpty()
+              && terms.mayBeCurrent(fill, sets.contains(ValueSet.OPIOID), 0);
+        });
   }
 
   /** An unclassified allergy could be to any drug, and an unclassified drug could be any. */
@@ -215,11 +252,11 @@ final class SafetyRules {
     BiPredicate<List<Fact>, Boolean> mayTakeAllergen =
         (allergens, isOpioid) ->
             !terms.selectAllergies(allergens).isEmpty()
-                && unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, isOpioid, 0));
+                && unclassified.stream().anyMatch(fact -> terms.mayBeCurrent(fact, isOpioid, 0));
     // A condition may state an allergy to the classes that have a diagnosis code for it.
     boolean mayMatchCondition =
         terms.hasUnclassifiedDiagnosis(fact -> fact.type().equals("claim") || terms.isActive(fact))
-            && (unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, false, 0))
+            && (unclassified.stream().anyMatch(fact -> terms.mayBeCurrent(fact, false, 0))
                 || Stream.of(
                         ValueSet.PENICILLIN,
                         ValueSet.SULFONAMIDE,
@@ -227,14 +264,15 @@ final class SafetyRules {
                         ValueSet.OPIOID)
                     .anyMatch(set ->
                         terms.getFacts(set).stream()
-                            .anyMatch(fact -> terms.isCurrent(fact, set == ValueSet.OPIOID, 0))));
+                            .anyMatch(
+                                fact -> terms.mayBeCurrent(fact, set == ValueSet.OPIOID, 0))));
     return mayMatchCondition
         || (!terms
                 .selectAllergies(filterFacts(unclassified, fact -> fact.type().equals("allergy")))
                 .isEmpty()
             && allFacts.stream()
                 .anyMatch(fact ->
-                    terms.isCurrent(fact, ValueSet.findAll(fact).contains(ValueSet.OPIOID), 0)))
+                    terms.mayBeCurrent(fact, ValueSet.findAll(fact).contains(ValueSet.OPIOID), 0)))
         || mayTakeAllergen.test(filterFacts(allFacts, fact -> fact.type().equals("allergy")), false)
         || ALLERGIES_BY_DRUG_CLASS.entrySet().stream()
             .anyMatch(entry ->

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * through {@link #hasReached}, which records when the result can next change.
  */
 final class Terms {
+  static final long LONGEST_SUPPLY = 100 * DAY;
   private static final int ORDER_EXPIRY_DAYS = 3650;
 
   private final Chart chart;
@@ -151,7 +152,7 @@ final class Terms {
                 (!fact.qualifiers().contains("topical")
                         || !ValueSet.isUnclassified(fact)
                         || set.hasTransdermalDrug())
-                    && (isCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY)
+                    && (mayBeCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY)
                         || mayPrecedeStop(fact, daysAgo * DAY)));
     return concludeFromAbsence(false).or(markUnknown(mayTake));
   }
@@ -195,6 +196,37 @@ final class Terms {
                     && !hasReached(stop.validTo() + timeShift));
   }
 
+  /** As {@link #isCurrent}, but also true for a fill that may have had a long supply. */
+  boolean mayBeCurrent(Fact fact, boolean isOpioid, long timeShift) {
+    return isCurrent(fact, isOpioid, timeShift)
+        || (fact.hasUnknownSupply()
+            && !fact.negated()
+            && hasReached(fact.validFrom() + timeShift)
+            && !hasReached(
+                fact.validFrom() + LONGEST_SUPPLY + (isOpioid ? 0 : 30 * DAY) + timeShift)
+            && chart.getFacts().stream().noneMatch(other -> endsSupply(other, fact, timeShift)));
+  }
+
+  /** A workload must give one drug one code, because the checker knows no ingredients. */
+  private boolean endsSupply(Fact other, Fact fill, long timeShift) {
+    if (!other.isMedication()
+        || !other.getCodeKey().equals(fill.getCodeKey())
+        || other.qualifiers().contains("topical") != fill.qualifiers().contains("topical")
+        || !hasReached(other.validFrom() + timeShift)) {
+      return false;
+    }
+    long filledAt = fill.validFromDay() == null ? fill.validFrom() : fill.validFromEnd() - 1;
+    boolean hasEnded = other.validTo() != Micros.NEVER && hasReached(other.validTo() + timeShift);
+    return (other.validFrom() > filledAt && (other.negated() ? !hasEnded : other.isDispense()))
+        || (hasEnded && other.qualifiers().contains("stopped") && other.validToStart() > filledAt);
+  }
+
+  /** Whether a fill among {@code drugs} is current only if it had a long supply. */
+  boolean hasDoubtfulFill(List<Fact> drugs, boolean isOpioid) {
+    return drugs.stream()
+        .anyMatch(fact -> mayBeCurrent(fact, isOpioid, 0) && !isCurrent(fact, isOpioid, 0));
+  }
+
   List<Fact> selectUnclassified(Predicate<Fact> predicate) {
     return filterFacts(
         unclassifiedFacts,
@@ -228,8 +260,9 @@ final class Terms {
   }
 
   boolean isCurrentDiagnosis(Fact fact) {
-    return (fact.type().equals("condition") && isActive(fact))
-        || (fact.type().equals("claim") && isWithin(365, fact));
+    return fact.expiresLikeClaim()
+        ? isWithin(365, fact)
+        : fact.type().equals("condition") && isActive(fact);
   }
 
   List<Fact> selectActiveMedications(ValueSet set) {
@@ -359,7 +392,8 @@ final class Terms {
   boolean overlaps(int days, Fact event) {
     boolean isRecent =
         event.validTo() == Micros.NEVER
-            ? event.type().equals("condition") || event.qualifiers().contains("ongoing")
+            ? (event.type().equals("condition") && !event.isEncounterDiagnosis())
+                || event.qualifiers().contains("ongoing")
             : !event.qualifiers().contains("unknownEnd")
                 && isUnexpired(event, event.validTo() + days * DAY);
     return isRecent || isWithin(days, event);
