@@ -76,7 +76,7 @@ test("a steward links and merges until the alert appears", async (context) => {
   assert.equal(await page.getByRole("region", { name: "this member?" }).count(), 0);
 
   const auditor = await openConsole(context, browser, "auditor", "members/m-ida");
-  await waitForText(auditor, "automatically, by Social Security number (match policy 1)");
+  await waitForText(auditor, "automatically, by Social Security number (match policy 2)");
   await auditor.getByRole("link", { name: "Audit", exact: true }).first().click();
   await waitForText(
     auditor.getByRole("row", { name: "The lab confirmed the address" }),

@@ -3,6 +3,7 @@ package com.cireda.ledger.engine.catalog;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.Position;
 import com.cireda.ledger.engine.freshness.Environment;
+import com.cireda.ledger.engine.patient.matching.MatchPolicy;
 import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.engine.storage.KeyValueReader;
 import com.cireda.ledger.engine.storage.KeyValueWriter;
@@ -65,7 +66,13 @@ public final class Catalog {
     this.compiler = compiler;
     lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader, cacheSizes);
-    matchIndexes = new MatchIndexes(reader, directory, position.systemTime(), cacheSizes);
+    matchIndexes =
+        new MatchIndexes(
+            reader,
+            directory,
+            asOf -> MatchPolicy.getVersion(getEnvironments().get(asOf).engineVersion()),
+            position.systemTime(),
+            cacheSizes);
     unlinkedPatients = new UnlinkedPatientIndex(reader, directory);
     indexBuilds = new IndexBuilds(reader);
     schedule = new Schedule(reader, directory, position.systemTime(), cacheSizes);

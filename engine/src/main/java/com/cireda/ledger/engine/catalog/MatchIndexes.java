@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongToIntFunction;
 
 /** Keeps the indexes of patient matching up to date, and queues the matcher's tasks. */
 public final class MatchIndexes {
@@ -35,14 +36,20 @@ public final class MatchIndexes {
   private final MatchQueue queue;
   private final ProbableMatches probableMatches;
 
-  MatchIndexes(KeyValueReader reader, Directory directory, long openedAt, CacheSizes cacheSizes) {
+  MatchIndexes(
+      KeyValueReader reader,
+      Directory directory,
+      LongToIntFunction policyVersions,
+      long openedAt,
+      CacheSizes cacheSizes) {
     this.directory = directory;
     members = new MemberIndex(reader, directory);
     patients = new PatientIndex(reader);
     strongIds = directory.getStrongIds();
     grades = new PatientGrades(reader);
     queue = new MatchQueue(reader);
-    probableMatches = new ProbableMatches(reader, directory, patients, openedAt, cacheSizes);
+    probableMatches =
+        new ProbableMatches(reader, directory, patients, policyVersions, openedAt, cacheSizes);
   }
 
   public MemberIndex getMembers() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,10 @@ public final class ProbableMatches {
   private final KeyValueReader reader;
   private final Directory directory;
   private final PatientIndex patients;
+
+  /** By system time. */
+  private final LongToIntFunction policyVersions;
+
   private final UnmatchedMemberCache unmatchedMembers;
   private volatile boolean hasUnlinkedCharts;
 
@@ -43,11 +48,13 @@ public final class ProbableMatches {
       KeyValueReader reader,
       Directory directory,
       PatientIndex patients,
+      LongToIntFunction policyVersions,
       long openedAt,
       CacheSizes cacheSizes) {
     this.reader = reader;
     this.directory = directory;
     this.patients = patients;
+    this.policyVersions = policyVersions;
     unmatchedMembers = new UnmatchedMemberCache(openedAt, cacheSizes.getMemberCount());
     hasUnlinkedCharts =
         !reader.scan(Table.UNLINKED_CHARTS, Keys.FIRST, Keys.LAST, 1, false).isEmpty();
@@ -91,7 +98,8 @@ public final class ProbableMatches {
             .flatMap(id -> findMatch(identity, id, asOf).stream())
             .limit(MAX_MATCH_COUNT)
             .toList();
-    if (matches.isEmpty()) {
+    // The cache answers for later times too.
+    if (matches.isEmpty() && policyVersions.applyAsInt(asOf) == MatchPolicy.LATEST_VERSION) {
       unmatchedMembers.addMember(
           member.getMemberId(),
           Iterables.concat(identity.memberIds(), identity.getStrongIds(), dateKeys),
@@ -141,7 +149,8 @@ public final class ProbableMatches {
     }
     Comparison comparison =
         identity.compareWith(directory.getSourcePatients().getVersion(id, asOf));
-    return MatchPolicy.gradeComparison(comparison) == MatchGrade.PROBABLE
+    return MatchPolicy.gradeComparison(comparison, policyVersions.applyAsInt(asOf))
+                == MatchGrade.PROBABLE
             && !isDistinct(identity, id, asOf)
         ? Optional.of(new Match(id, comparison, createdAt))
         : Optional.empty();

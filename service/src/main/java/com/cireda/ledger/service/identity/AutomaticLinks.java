@@ -110,7 +110,8 @@ public final class AutomaticLinks {
           var rule =
               LinkRule.newBuilder()
                   .setIdentifierType(PatientStatement.getStrongIdType(holders.getStrongId()))
-                  .setPolicyVersion(MatchPolicy.VERSION);
+                  .setPolicyVersion(
+                      MatchPolicy.getVersion(snapshot.getEnvironment().engineVersion()));
           var link =
               Link.newBuilder()
                   .setIdentifier(patient.getIdentifier())

@@ -221,7 +221,9 @@ public final class DoubtedLinks {
             .filter(holders -> holders.getOmittedCount() == 0)
             .flatMap(holders -> view.listMembers(holders, loss.patient().getIdentifier()).stream())
             .filter(member ->
-                MatchPolicy.gradeComparison(view.readIdentity(member).compareWith(person))
+                MatchPolicy.gradeComparison(
+                        view.readIdentity(member).compareWith(person),
+                        MatchPolicy.getVersion(snapshot.getEnvironment().engineVersion()))
                     == MatchGrade.PROBABLE));
   }
 

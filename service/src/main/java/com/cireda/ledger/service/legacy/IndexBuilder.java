@@ -12,6 +12,7 @@ import com.cireda.ledger.engine.storage.ScanLimit;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.writes.ListIndex;
 import com.cireda.ledger.model.AuditRecord;
+import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.model.IndexBuild;
 import com.cireda.ledger.model.IndexBuild.Index;
@@ -31,6 +32,7 @@ import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
@@ -97,11 +99,20 @@ public final class IndexBuilder {
     if (awaitedTaskTime == 0) {
       awaitedTaskTime = snapshot.asOf();
     }
-    return Stream.of(Index.EARLIER_MEMBERS, Index.EARLIER_MERGES, Index.EARLIER_MATCHES)
+    return Stream.of(
+            Index.EARLIER_MEMBERS,
+            Index.EARLIER_MERGES,
+            Index.EARLIER_MATCHES,
+            Index.EARLIER_GRADES)
         .filter(index -> !isComplete(index))
         .findFirst()
-        .filter(_ ->
-            snapshot.getEnvironment().isEnabled(EngineFeature.RELEASE_0_5_WRITES)
+        .filter(index ->
+            snapshot
+                    .getEnvironment()
+                    .isEnabled(
+                        index == Index.EARLIER_GRADES
+                            ? EngineFeature.MATCH_POLICY_2
+                            : EngineFeature.RELEASE_0_5_WRITES)
                 && snapshot
                     .catalog()
                     .getMatchIndexes()
@@ -135,6 +146,7 @@ public final class IndexBuilder {
         case EARLIER_MEMBERS -> checkEarlierMembers(snapshot, build, proposal);
         case EARLIER_MERGES -> checkEarlierChanges(snapshot, build, proposal);
         case EARLIER_MATCHES -> addEarlierMatches(snapshot, build, proposal);
+        case EARLIER_GRADES -> addPossiblePatients(snapshot, build, proposal);
         case REVIEWS ->
             addKeys(snapshot, Table.REVIEWS, IndexBuilder::encodeReviewKeys, build, proposal);
         case AUDIT ->
@@ -278,6 +290,31 @@ public final class IndexBuilder {
           }
           return task.getMemberIdsCount() + task.getPatientsCount();
         });
+  }
+
+  private static void addPossiblePatients(
+      Snapshot snapshot, IndexBuild.Builder build, Proposal proposal) {
+    List<Identifier> patients =
+        snapshot
+            .catalog()
+            .getMatchIndexes()
+            .getGrades()
+            .listPatients(
+                MatchGrade.POSSIBLE,
+                "",
+                Messages.parse(Identifier.parser(), build.getNextKey().toByteArray()),
+                snapshot.asOf(),
+                MAX_PEOPLE_PER_ENTRY + 1);
+    proposal
+        .editCatalog()
+        .getMatchProgressBuilder()
+        .getQueuedBuilder()
+        .addAllPatients(Iterables.limit(patients, MAX_PEOPLE_PER_ENTRY));
+    if (patients.size() > MAX_PEOPLE_PER_ENTRY) {
+      build.setNextKey(patients.getLast().toByteString());
+    } else {
+      build.setComplete(true);
+    }
   }
 
   /** Continues the scan of {@code build}. {@code visitor} returns how many people the entry has. */

@@ -33,12 +33,14 @@ final class CandidateFinder {
   private final Snapshot snapshot;
   private final Directory directory;
   private final ProbableMatches matches;
+  private final int policyVersion;
   private long comparisonCount;
 
   CandidateFinder(Snapshot snapshot) {
     this.snapshot = snapshot;
     directory = snapshot.catalog().getDirectory();
     matches = snapshot.catalog().getProbableMatches();
+    policyVersion = MatchPolicy.getVersion(snapshot.getEnvironment().engineVersion());
   }
 
   /** Returns the work so far. A member with many identifiers counts as several. */
@@ -67,7 +69,10 @@ final class CandidateFinder {
   }
 
   private static MatchGrade getBestGrade(List<MatchCandidate.Patient> candidates) {
-    return candidates.isEmpty() ? MatchGrade.UNMATCHED : candidates.getFirst().getGrade();
+    return candidates.stream()
+        .map(MatchCandidate::getGrade)
+        .max(Comparator.naturalOrder())
+        .orElse(MatchGrade.UNMATCHED);
   }
 
   List<String> listProbableMemberIds(SourcePatient patient) {
@@ -104,7 +109,8 @@ final class CandidateFinder {
       if (PlainNames.listSpellings(member).stream()
           .map(spelling -> Person.of(spelling, List.of()))
           .anyMatch(own ->
-              descriptions.stream().anyMatch(person -> isCandidate(Comparison.of(own, person))))) {
+              descriptions.stream()
+                  .anyMatch(person -> MatchPolicy.isCandidate(Comparison.of(own, person))))) {
         memberIds.add(
             member.getMergedInto().isEmpty()
                 ? member.getMemberId()
@@ -115,7 +121,7 @@ final class CandidateFinder {
         .map(this::readIdentity)
         .filter(identity -> !matches.isDistinct(identity, patient.getIdentifier(), snapshot.asOf()))
         .map(identity -> compareWithPatient(identity, patient))
-        .filter(candidate -> isCandidate(candidate.comparison()))
+        .filter(candidate -> MatchPolicy.isCandidate(candidate.comparison()))
         .sorted(Comparator.comparingInt(MatchCandidate::getScore).reversed())
         .limit(MAX_CANDIDATE_COUNT)
         .toList();
@@ -127,7 +133,17 @@ final class CandidateFinder {
         identity.member(),
         patient,
         matches.hasFacts(patient.getIdentifier(), snapshot.asOf()),
-        identity.compareWith(patient));
+        identity.compareWith(patient),
+        policyVersion);
+  }
+
+  /** Lists the member's candidates among the unlinked patients. */
+  List<MatchCandidate.Patient> listCandidates(MemberIdentity identity) {
+    return listPatients(identity).stream()
+        .filter(id -> !matches.isDistinct(identity, id, snapshot.asOf()))
+        .map(id -> compareWithPatient(identity, getPatient(id)))
+        .filter(candidate -> MatchPolicy.isCandidate(candidate.comparison()))
+        .toList();
   }
 
   /** Lists the unlinked patients that match the member, or that have one of its numbers. */
@@ -146,7 +162,7 @@ final class CandidateFinder {
                 .filter(this::isUnlinked)
                 .limit(MAX_PATIENTS_PER_KEY))
         .distinct()
-        .filter(id -> isCandidate(identity.compareWith(getPatient(id))))
+        .filter(id -> MatchPolicy.isCandidate(identity.compareWith(getPatient(id))))
         .forEach(patients::add);
     return patients;
   }
@@ -182,7 +198,9 @@ final class CandidateFinder {
                 .limit(1)
                 .anyMatch(lowest -> lowest.getStrongId().equals(holders.getStrongId()));
         MatchCandidate.Duplicate duplicate = compareMembers(first, second);
-        if (isLowestNumber && isCandidate(duplicate.comparison()) && !areDistinct(first, second)) {
+        if (isLowestNumber
+            && MatchPolicy.isCandidate(duplicate.comparison())
+            && !areDistinct(first, second)) {
           duplicates.add(duplicate);
         }
       }
@@ -200,9 +218,12 @@ final class CandidateFinder {
         .toList();
   }
 
-  static MatchCandidate.Duplicate compareMembers(MemberIdentity first, MemberIdentity second) {
+  MatchCandidate.Duplicate compareMembers(MemberIdentity first, MemberIdentity second) {
     return new MatchCandidate.Duplicate(
-        first.member(), second.member(), first.compareWith(second.persons().getFirst()));
+        first.member(),
+        second.member(),
+        first.compareWith(second.persons().getFirst()),
+        policyVersion);
   }
 
   /** Returns whether a steward has distinguished the two, or a split has separated them. */
@@ -231,9 +252,5 @@ final class CandidateFinder {
     return strongIds.stream()
         .map(id -> directory.getStrongIds().getHolders(id, snapshot.asOf()))
         .filter(holders -> holders.getOmittedCount() == 0);
-  }
-
-  static boolean isCandidate(Comparison comparison) {
-    return MatchPolicy.gradeComparison(comparison) != MatchGrade.UNMATCHED;
   }
 }

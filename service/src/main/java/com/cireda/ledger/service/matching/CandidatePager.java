@@ -118,14 +118,9 @@ final class CandidatePager {
 
   private @Nullable Cursor addMemberCandidates(Cursor first) {
     var identity = finder.readIdentity(snapshot.getMember(filter.memberId()).getMemberId());
-    var matches = snapshot.catalog().getProbableMatches();
     var group = new ArrayList<MatchCandidate>();
     if (identity.member().getMergedInto().isEmpty()) {
-      finder.listPatients(identity).stream()
-          .filter(id -> !matches.isDistinct(identity, id, snapshot.asOf()))
-          .map(id -> finder.compareWithPatient(identity, finder.getPatient(id)))
-          .filter(candidate -> CandidateFinder.isCandidate(candidate.comparison()))
-          .forEach(group::add);
+      group.addAll(finder.listCandidates(identity));
       var strongIds = snapshot.catalog().getDirectory().getStrongIds();
       CandidateFinder.listDuplicateKeys(identity).stream()
           .flatMap(id -> finder.listDuplicates(strongIds.getHolders(id, snapshot.asOf())).stream())

@@ -1,8 +1,10 @@
 package com.cireda.ledger.service.matching;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.patient.matching.MemberQuery;
 import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.MatchCounts;
+import com.cireda.ledger.model.MatchGrade;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.service.identity.IdentityPlan;
 import com.cireda.ledger.service.paging.PageRequest;
@@ -60,6 +62,22 @@ public final class CandidateService {
     return candidate instanceof MatchCandidate.Duplicate duplicate
         ? Stream.of(duplicate.member().getMemberId(), duplicate.otherMember().getMemberId())
         : Stream.of(candidate.member().getMemberId());
+  }
+
+  /**
+   * Counts the unlinked patients with facts who are possibly this member, and so flag nobody. The
+   * caller has audited the read of {@code member}.
+   */
+  public long countPossiblePatients(Principal user, Member member, long asOf) {
+    Snapshot snapshot = transactions.beginRead(user, OptionalLong.of(asOf));
+    if (!snapshot.getEnvironment().isEnabled(EngineFeature.MATCH_POLICY_2)
+        || !member.getMergedInto().isEmpty()) {
+      return 0;
+    }
+    var finder = new CandidateFinder(snapshot);
+    return finder.listCandidates(finder.readIdentity(member.getMemberId())).stream()
+        .filter(candidate -> candidate.hasFacts() && candidate.getGrade() == MatchGrade.POSSIBLE)
+        .count();
   }
 
   /** Returns the counts by source id. */

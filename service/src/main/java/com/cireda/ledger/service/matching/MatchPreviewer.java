@@ -54,8 +54,7 @@ final class MatchPreviewer {
         IdentityChange.newBuilder().setFromMemberId(fromMemberId).setIntoMemberId(intoMemberId);
     Member survivor = IdentityPlan.of(snapshot, merge.build()).into();
     return evaluateMember(
-        CandidateFinder.compareMembers(
-            finder.readIdentity(intoMemberId), finder.readIdentity(fromMemberId)),
+        finder.compareMembers(finder.readIdentity(intoMemberId), finder.readIdentity(fromMemberId)),
         survivor,
         fromMemberId);
   }

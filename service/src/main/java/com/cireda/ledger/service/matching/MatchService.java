@@ -1,6 +1,7 @@
 package com.cireda.ledger.service.matching;
 
 import com.cireda.ledger.engine.catalog.MemberIdentity;
+import com.cireda.ledger.engine.patient.matching.MatchPolicy;
 import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.Link;
 import com.cireda.ledger.model.PatientReply;
@@ -229,7 +230,7 @@ public final class MatchService {
     MemberIdentity identity = finder.readIdentity(snapshot.getMember(memberId).getMemberId());
     boolean isCandidate =
         finder.isUnlinked(identifier)
-            && CandidateFinder.isCandidate(
+            && MatchPolicy.isCandidate(
                 finder.compareWithPatient(identity, finder.getPatient(identifier)).comparison());
     if (!isCandidate
         && !snapshot

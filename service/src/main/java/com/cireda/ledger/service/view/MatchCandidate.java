@@ -12,8 +12,10 @@ public sealed interface MatchCandidate {
 
   Comparison comparison();
 
+  int policyVersion();
+
   default MatchGrade getGrade() {
-    return MatchPolicy.gradeComparison(comparison());
+    return MatchPolicy.gradeComparison(comparison(), policyVersion());
   }
 
   /** Returns the serialized size of the members that it shows. */
@@ -27,10 +29,15 @@ public sealed interface MatchCandidate {
   }
 
   /** Only a patient who has had a fact flags the member. */
-  record Patient(Member member, SourcePatient patient, boolean hasFacts, Comparison comparison)
+  record Patient(
+      Member member,
+      SourcePatient patient,
+      boolean hasFacts,
+      Comparison comparison,
+      int policyVersion)
       implements MatchCandidate {}
 
   /** Two members with the same strong identifier. */
-  record Duplicate(Member member, Member otherMember, Comparison comparison)
+  record Duplicate(Member member, Member otherMember, Comparison comparison, int policyVersion)
       implements MatchCandidate {}
 }

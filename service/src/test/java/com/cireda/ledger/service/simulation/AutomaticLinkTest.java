@@ -72,7 +72,7 @@ class AutomaticLinkTest {
     assertThat(match.sendPatient("p", MARGARET)).isEqualTo(Status.LINKED);
     assertThat(readLastEdit("m").linked().getFirst().rule())
         .contains(
-            LinkRule.newBuilder().setIdentifierType("medicareNumber").setPolicyVersion(1).build());
+            LinkRule.newBuilder().setIdentifierType("medicareNumber").setPolicyVersion(2).build());
   }
 
   @Test

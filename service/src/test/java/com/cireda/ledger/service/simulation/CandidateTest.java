@@ -39,7 +39,7 @@ class CandidateTest {
     List<String> expected =
         List.of(
             "PROBABLE a swapped",
-            "POSSIBLE b swapped",
+            "PROBABLE b swapped",
             "PROBABLE a b",
             "POSSIBLE a married",
             "POSSIBLE b married");
@@ -51,17 +51,17 @@ class CandidateTest {
             .build();
     assertThat(match.listCandidates()).isEqualTo(expected);
     assertThat(match.listCandidates(new CandidateFilter("lab", "", MatchGrade.PROBABLE), before, 1))
-        .containsExactly("PROBABLE a swapped");
+        .containsExactly("PROBABLE a swapped", "PROBABLE b swapped");
     assertThat(match.listCandidates(new CandidateFilter("", "b", null), before, 2))
-        .containsExactly("PROBABLE a b", "POSSIBLE b swapped", "POSSIBLE b married");
+        .containsExactly("PROBABLE a b", "PROBABLE b swapped", "POSSIBLE b married");
 
     match.ledger.getMatches(null).distinguishPatient(ROOT, "a", toIdentifier("swapped"), "Called");
     match.ledger.getMatches(null).distinguishMembers(ROOT, "b", "a", "Called");
     linkPatients(false, toLink("a", "married"));
 
-    assertThat(match.listCandidates()).containsExactly("POSSIBLE b swapped");
+    assertThat(match.listCandidates()).containsExactly("PROBABLE b swapped");
     assertThat(match.getCounts(match.runMatcher()))
-        .isEqualTo(MatchCounts.newBuilder().setUnlinkedCount(2).setPossibleCount(1).build());
+        .isEqualTo(MatchCounts.newBuilder().setUnlinkedCount(2).setProbableCount(1).build());
     assertThat(match.getCounts(before)).isEqualTo(counts);
     for (int limit = 1; limit <= expected.size(); limit++) {
       assertThat(match.listCandidates(CandidateFilter.ALL, before, limit)).isEqualTo(expected);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 /** Asserts the right behavior for the known issues of matching and identity. */
 class OpenIdentityIssuesTest {
   private static final String RUTH = "Ruth Okafor; 1966-06-15; female";
-  private static final String RESULT = "r lab loinc:33914-3 1 value=24 source=lab";
 
   private final ScenarioLedger scenario = new ScenarioLedger();
   private final MatchLedger match = new MatchLedger(scenario);
@@ -26,18 +25,6 @@ class OpenIdentityIssuesTest {
   void enrollMember() {
     scenario.enrollMember("m");
     match.putMember("m", RUTH);
-  }
-
-  @Test
-  @KnownIssue(value = "RD10", failure = "flags beside a possible patient")
-  void aPossiblePatientFlagsTheMember() {
-    match.sendPatient("p", "Ruth Miller; 1966-06-15; female");
-    scenario.ingestFacts("p", RESULT);
-    assertThat(match.listCandidates()).containsExactly("POSSIBLE m p");
-
-    assertThat(scenario.readAdvice("m").cannotAssess())
-        .as("flags beside a possible patient")
-        .isNotEmpty();
   }
 
   @Test

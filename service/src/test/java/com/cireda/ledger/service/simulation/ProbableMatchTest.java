@@ -64,7 +64,7 @@ class ProbableMatchTest {
     "Ruthie Okafro, 1941-11-23, '', true",
     "Ruth Miller, 1941-11-23, '', false",
     "Ruth Ann Okafor, 1941-11-24, '', false",
-    "Ruth Ann Okafor, 1968-02-05, 4HX2KM7WP19, false",
+    "Ruth Ann Okafor, 1968-02-05, 4HX2KM7WP19, true",
     "Joseph Okafor, 1939-04-02, 4HX2KM7WP19, false"
   })
   void onlyAProbableMatchFlagsTheMember(

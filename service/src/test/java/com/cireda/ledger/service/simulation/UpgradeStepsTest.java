@@ -4,14 +4,19 @@ import static com.cireda.ledger.service.transaction.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.engine.EngineFeature;
+import com.cireda.ledger.engine.rules.FactNotation;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.model.Member;
 import com.cireda.ledger.service.legacy.EarlierFindings;
 import com.cireda.ledger.service.legacy.IndexBuilder;
 import com.cireda.ledger.service.legacy.UpgradeSteps;
+import com.cireda.ledger.service.matching.CandidateService;
 import com.cireda.ledger.service.matching.Matcher;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +91,48 @@ class UpgradeStepsTest {
     }
 
     assertThat(UpgradeSteps.hasPendingChecks(readLatest(gateway))).isFalse();
+  }
+
+  @Test
+  void patientsOfTheEarlierMatchPolicyAreGradedAgain() {
+    var match = new MatchLedger(new ScenarioLedger(5, RuleBundles.readBundledSource()));
+    match.putMember("m", "Margaret Okafor; 1941-11-03; female");
+    match.sendPatient("nickname", "Peggy Okafor; 1941-03-11; female");
+    match.sendPatient("namesake", "Margaret Miller; 1941-11-03; female");
+    match.sendPatient("withoutFacts", "Margaret Bauer; 1941-11-03; female");
+    for (String patientId : List.of("nickname", "namesake")) {
+      match.scenario.ingestBatch(
+          "lab",
+          List.of(
+              FactNotation.parseFact(patientId + " lab loinc:2823-3 1 value=4").toBuilder()
+                  .setSourceId("lab")
+                  .setPatientId(patientId)
+                  .build()),
+          OptionalLong.empty());
+    }
+    long before = match.runMatcher();
+    assertThat(match.scenario.readAdvice("m").cannotAssess()).isEmpty();
+
+    UpgradeSteps.runBlockingSteps(match.scenario.cluster.connectGateway(_ -> {}));
+    assertThat(match.scenario.readAdvice("m").cannotAssess()).isNotEmpty();
+    long after = match.runMatcher();
+
+    Member member = match.scenario.readAdvice("m").member();
+    assertThat(member.getProbablePatientsList())
+        .containsExactly(MatchLedger.toIdentifier("nickname"));
+    assertThat(match.listCandidates())
+        .containsExactly("PROBABLE m nickname", "POSSIBLE m namesake", "POSSIBLE m withoutFacts");
+    CandidateService candidates = match.ledger.getCandidates();
+    assertThat(candidates.countPossiblePatients(ROOT, member, after)).isEqualTo(1);
+    assertThat(candidates.countPossiblePatients(ROOT, member, before)).isZero();
+    assertThat(
+            match
+                .ledger
+                .getReads()
+                .getAdvice(ROOT, "m", OptionalLong.of(before))
+                .value()
+                .cannotAssess())
+        .isEmpty();
   }
 
   @Test

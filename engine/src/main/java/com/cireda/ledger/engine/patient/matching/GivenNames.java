@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 
-/** Common given names and their nicknames. The table is part of {@link MatchPolicy#VERSION}. */
+/**
+ * Common given names and their nicknames. The table is part of {@link MatchPolicy#LATEST_VERSION}.
+ */
 final class GivenNames {
   private static final ImmutableSetMultimap<String, String> FORMAL_NAMES = readFormalNames();
 

@@ -1,14 +1,15 @@
 package com.cireda.ledger.engine.patient.matching;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.patient.DemographicMatch.Agreement;
 import com.cireda.ledger.model.MatchGrade;
 
 /**
  * Grades a {@link Comparison}. Flags and candidates are derived on reading, so a change in this
- * package takes a new {@link #VERSION} and a new engine version.
+ * package takes a new policy version and a new engine version.
  */
 public final class MatchPolicy {
-  public static final int VERSION = 1;
+  public static final int LATEST_VERSION = 2;
 
   private static final int MAX_POINTS = 110;
   private static final int MIN_PROBABLE_POINTS = 55;
@@ -16,12 +17,31 @@ public final class MatchPolicy {
 
   private MatchPolicy() {}
 
-  public static MatchGrade gradeComparison(Comparison comparison) {
-    int points = countPoints(comparison);
-    if (points >= MIN_PROBABLE_POINTS) {
-      return MatchGrade.PROBABLE;
+  public static int getVersion(int engineVersion) {
+    return EngineFeature.MATCH_POLICY_2.isEnabledIn(engineVersion) ? 2 : 1;
+  }
+
+  public static MatchGrade gradeComparison(Comparison comparison, int policyVersion) {
+    if (!isCandidate(comparison)) {
+      return MatchGrade.UNMATCHED;
     }
-    return points >= MIN_POSSIBLE_POINTS ? MatchGrade.POSSIBLE : MatchGrade.UNMATCHED;
+    return countPoints(comparison) >= MIN_PROBABLE_POINTS
+            || (policyVersion >= 2 && isRarelyCoincidence(comparison))
+        ? MatchGrade.PROBABLE
+        : MatchGrade.POSSIBLE;
+  }
+
+  /** Returns whether the pair is at least possible, which all versions agree on. */
+  public static boolean isCandidate(Comparison comparison) {
+    return countPoints(comparison) >= MIN_POSSIBLE_POINTS;
+  }
+
+  /** Most such pairs are one person (journal/bugs/RD10-possible-patient-flags-nobody.md). */
+  private static boolean isRarelyCoincidence(Comparison comparison) {
+    return switch (comparison.birthDate()) {
+      case SAME, SWAPPED -> comparison.name().isAtLeast(NameAgreement.VARIANT);
+      default -> comparison.name() == NameAgreement.SAME && !comparison.sameIdTypes().isEmpty();
+    };
   }
 
   /** Returns at most 100, which is the agreement of name, birth date and a strong identifier. */

@@ -70,7 +70,10 @@ class MatchPolicyTest {
     "Margaret Okafor, 1941-03-11, female, 521-48-7730, PROBABLE, false",
     "Margaret Okafor, 1941,       female, 521-48-7730, PROBABLE, false",
     "Rose Okafor,     1941-11-03, female, 521-48-7730, PROBABLE, false",
-    "Margaret Okafor, 1969-07-21, female, 521-48-7730, POSSIBLE, false",
+    "Margaret Okafor, 1969-07-21, female, 521-48-7730, PROBABLE, false",
+    "Peggy Okafor,    1969-07-21, female, 521-48-7730, POSSIBLE, false",
+    "Peggy Okafor,    1941-03-11, female, '',          PROBABLE, false",
+    "Peggy Okafor,    1941-11-03, female, 604-19-2285, PROBABLE, false",
     "Joseph Okafor,   1939-04-02, male,   521-48-7730, UNMATCHED, false",
     "Margaret Okafor, 1941-11-03, female, '',          PROBABLE, false",
     "Margaret Okafor, 1941-11-03, female, 521-48-7703, PROBABLE, false",
@@ -88,7 +91,8 @@ class MatchPolicyTest {
     Person patient = createPerson(name, birthDate, sex, number);
     var comparison = Comparison.of(member, patient);
 
-    assertThat(MatchPolicy.gradeComparison(comparison)).isEqualTo(grade);
+    assertThat(MatchPolicy.gradeComparison(comparison, MatchPolicy.LATEST_VERSION))
+        .isEqualTo(grade);
     assertThat(MatchPolicy.permitsLink(comparison)).isEqualTo(links);
     if (grade != MatchGrade.UNMATCHED && comparison.sameIdTypes().isEmpty()) {
       assertThat(BlockingKeys.listKeys(patient))

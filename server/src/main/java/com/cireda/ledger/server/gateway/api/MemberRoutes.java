@@ -17,7 +17,9 @@ import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.matching.CandidateService;
 import com.cireda.ledger.service.query.ReadService;
 import com.cireda.ledger.service.view.ActionView;
+import com.cireda.ledger.service.view.AsOf;
 import com.cireda.ledger.service.view.FactView;
+import com.cireda.ledger.service.view.MemberView;
 import com.cireda.ledger.service.view.Page;
 import java.util.List;
 
@@ -63,12 +65,19 @@ public final class MemberRoutes {
   }
 
   private Reply getMember(Request request) {
-    return Replies.ofRead(
+    AsOf<MemberView> read =
         reads.getMember(
-            request.getCaller(), request.getPathIdentifier("memberId"), Queries.findAsOf(request)),
+            request.getCaller(), request.getPathIdentifier("memberId"), Queries.findAsOf(request));
+    long possibleCount =
+        candidates.countPossiblePatients(request.getCaller(), read.value().member(), read.asOf());
+    return Replies.ofRead(
+        read,
         (json, view) -> {
           MemberJson.writeMember(json, view.member());
           json.putObjects("visits", view.visits(), MemberJson::writeVisit);
+          if (possibleCount > 0) {
+            json.put("possiblePatientCount", possibleCount);
+          }
         });
   }
 

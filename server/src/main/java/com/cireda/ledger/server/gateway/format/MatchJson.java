@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.engine.patient.matching.Comparison;
-import com.cireda.ledger.engine.patient.matching.MatchPolicy;
 import com.cireda.ledger.model.Link;
 import com.cireda.ledger.model.MatchCounts;
 import com.cireda.ledger.server.gateway.json.JsonFields;
@@ -33,7 +32,7 @@ public final class MatchJson {
   public static void writeCandidate(JsonWriter json, MatchCandidate candidate) throws IOException {
     json.put("grade", candidate.getGrade());
     json.putNumber("score", Math.max(0, candidate.getScore()) / 100.0);
-    json.put("policyVersion", MatchPolicy.VERSION);
+    json.put("policyVersion", candidate.policyVersion());
     json.putObject("agreement", _ -> writeComparison(json, candidate.comparison()));
     json.putObject("member", _ -> MemberJson.writeMember(json, candidate.member()));
     switch (candidate) {
