@@ -13,3 +13,5 @@
 **Test:** `LeaderContactTest`. It was not run against the earlier code, which had no seam for it.
 
 **Second reader:** a model that did not write the change found `TestNode`'s repeat weaker than needed: it was silent and unlimited, so a node that lost its readiness after every write would have passed. Each such period is now printed, and the sixth of one node fails the test. A single short loss still passes, because a refusal does not say whether starved CPUs caused it.
+
+After 0.5.0 that repeat was removed: `TestNode` fails at the first `notReady`.

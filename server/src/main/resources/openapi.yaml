@@ -802,6 +802,7 @@ paths:
       security: [token: [admin, auditor, steward, scheduler]]
       parameters:
         - {name: clinicianId, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/memberFilter"
         - {name: since, in: query, description: "The earliest start.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: until, in: query, description: "The latest start.", schema: {$ref: "#/components/schemas/Time"}}
         - $ref: "#/components/parameters/asOf"
@@ -822,7 +823,9 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/VisitBatch"}}}
       responses:
-        "200": {$ref: "#/components/responses/Commit"}
+        "200":
+          description: The write is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/VisitReceipt"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices:
     get:
@@ -1128,6 +1131,7 @@ paths:
         - $ref: "#/components/parameters/limit"
         - {name: after, in: query, schema: {type: string}, description: "The cursor of an earlier page."}
         - {name: since, in: query, schema: {$ref: "#/components/schemas/Time"}, description: "Where to start without after. Defaults to the oldest event."}
+        - $ref: "#/components/parameters/memberFilter"
         - {name: types, in: query, schema: {type: string}, description: "Event types, separated by commas."}
         - {name: sourceId, in: query, schema: {$ref: "#/components/schemas/Id"}, description: "Adds patientIds and task."}
       responses:
@@ -1182,6 +1186,7 @@ paths:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/memberFilter"
         - {name: severity, in: query, schema: {$ref: "#/components/schemas/Severity"}}
         - {name: disposition, in: query, schema: {enum: [open, accepted, dismissed, deferred]}}
         - {name: delivered, in: query, schema: {type: boolean}}
@@ -1835,6 +1840,14 @@ components:
       required: [systemTime]
       properties:
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+    VisitReceipt:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      properties:
+        clinicianIdsWithoutDevice:
+          description: No device was ever registered for these, so no tablet gets their visits yet. Ids are case-sensitive.
+          type: array
+          items: {type: string}
     BatchReceipt:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
@@ -2548,6 +2561,7 @@ components:
       required: [visits]
       properties:
         visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
+        possiblePatientCount: {type: integer, minimum: 1, description: "The unlinked patients with facts who are only possible candidates for this member, and so flag no rule. Absent if there are none."}
     MemberPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]

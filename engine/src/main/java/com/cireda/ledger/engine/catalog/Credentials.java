@@ -15,8 +15,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class Credentials {
   private final HistoryCache<Credential> cache;
   private final VersionedTable<SigningKeys> signingKeys;
   private final AtomicLong changeCount = new AtomicLong();
+  private final Set<String> deviceClinicianIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasScannedDevices;
   private volatile Versions<SigningKeys> signingKeyVersions;
   private volatile Versions<Credential> holdVersions;
 
@@ -98,6 +102,26 @@ public final class Credentials {
 
   public boolean isCached(Credential.Kind kind, String id) {
     return cache.containsAll(List.of(encodeKey(kind, id)));
+  }
+
+  /** Returns whether a device was ever registered for the clinician. The first call scans all. */
+  public boolean hasHadDevice(String clinicianId) {
+    if (!hasScannedDevices) {
+      for (Row row : credentials.scanRows(Keys.FIRST, Keys.LAST)) {
+        credentials
+            .decodeVersions(row.value())
+            .versions()
+            .forEach(version -> addClinician(Objects.requireNonNull(version.value())));
+      }
+      hasScannedDevices = true;
+    }
+    return deviceClinicianIds.contains(clinicianId);
+  }
+
+  private void addClinician(Credential credential) {
+    if (credential.getKind() == Credential.Kind.DEVICE) {
+      deviceClinicianIds.add(credential.getClinicianId());
+    }
   }
 
   public List<Credential> listDevices(String prefix, String afterId, long asOf, int limit) {
@@ -184,6 +208,7 @@ public final class Credentials {
       Credential credential = change.getCredential();
       byte[] key = encodeKey(credential.getKind(), credential.getId());
       credentials.put(writer, key, systemTime, credential.toByteString());
+      addClinician(credential);
     }
     if (change.hasSigningKeys()) {
       signingKeys.put(writer, SIGNING_KEYS_KEY, systemTime, change.getSigningKeys().toByteString());

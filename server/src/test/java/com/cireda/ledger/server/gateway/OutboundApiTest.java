@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -374,6 +375,25 @@ class OutboundApiTest {
     assertThat(listOwnItems(uri, "recommendations")).isEmpty();
     assertThat(listOwnItems("/v1/recommendations?delivered=true", "recommendations")).hasSize(1);
     assertThat(listOwnItems(earlierUri, "recommendations")).isEqualTo(undelivered);
+  }
+
+  @Test
+  void aScheduleNamesTheCliniciansWhoHaveNoDevice() {
+    String visits =
+        "{'visits': [{'visitId': '%s', 'clinicianId': '%%s', 'memberId': '%1$s', 'start': '%s'}]}"
+            .formatted(patient.memberId, startTime);
+    String otherCase = patient.memberId.toUpperCase(Locale.ROOT);
+
+    assertThat(
+            node.post("/v1/visits", ADMIN, visits.formatted(otherCase))
+                .getText("/clinicianIdsWithoutDevice/0"))
+        .isEqualTo(otherCase);
+    node.putDevice(otherCase, otherCase);
+    assertThat(
+            node.post("/v1/visits", ADMIN, visits.formatted(otherCase))
+                .json()
+                .has("clinicianIdsWithoutDevice"))
+        .isFalse();
   }
 
   @Test

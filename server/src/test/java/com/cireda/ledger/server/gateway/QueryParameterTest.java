@@ -98,6 +98,34 @@ class QueryParameterTest {
     assertions.assertAll();
   }
 
+  @Test
+  void listsKeepOnlyTheItemsOfMemberId() {
+    String since = node.getSystemTime();
+    for (String memberId : List.of("filter-a", "filter-b")) {
+      var patient = new TestPatient(node, memberId);
+      node.post(
+          "/v1/visits",
+          ADMIN,
+          "{'visits': [{'visitId': 'second-%s', 'clinicianId': 'filter', 'memberId': '%1$s', 'start': '%s'}]}"
+              .formatted(patient.memberId, since));
+    }
+    // A sync evaluates its members.
+    node.post("/v1/devices/filter/sync", node.putDevice("filter", "filter"), "{}");
+
+    Map.of("recommendations", "", "events", "&since=" + since, "visits", "&clinicianId=filter")
+        .forEach((list, query) ->
+            assertThat(
+                    node.get("/v1/" + list + "?memberId=filter-a" + query, ADMIN)
+                        .listTexts("/" + list, "memberId"))
+                .as(list)
+                .containsExactly("filter-a"));
+    assertThat(
+            node.get("/v1/recommendations?memberId=filter-a&severity=info", ADMIN)
+                .json()
+                .required("recommendations"))
+        .isEmpty();
+  }
+
   private Response callOperation(Operation operation, Map<String, String> query) {
     Set<String> roles = operation.getRoles();
     String token =

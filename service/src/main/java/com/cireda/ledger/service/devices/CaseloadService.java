@@ -2,6 +2,8 @@ package com.cireda.ledger.service.devices;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Assignments;
+import com.cireda.ledger.engine.catalog.Credentials;
+import com.cireda.ledger.engine.catalog.Directory;
 import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.PackageIds;
 import com.cireda.ledger.engine.storage.Keys;
@@ -139,11 +141,23 @@ public record CaseloadService(Transactions transactions) {
     return issuedIds;
   }
 
+  /** Lists the clinicians of uncancelled {@code visits} for whom this node knows no device. */
+  public List<String> listCliniciansWithoutDevice(List<Visit> visits) {
+    Credentials credentials = transactions.getLocalSnapshot().catalog().getCredentials();
+    return visits.stream()
+        .filter(visit -> !visit.getCancelled())
+        .map(Visit::getClinicianId)
+        .distinct()
+        .filter(clinicianId -> !credentials.hasHadDevice(clinicianId))
+        .toList();
+  }
+
   /**
    * Lists by start the uncancelled visits of {@code clinicianId} that start within {@code range}.
+   * Unless {@code memberId} is empty, a page keeps only those of that member.
    */
   public Page<Visit> listVisits(
-      Principal user, String clinicianId, TimeRange range, PageRequest page) {
+      Principal user, String clinicianId, String memberId, TimeRange range, PageRequest page) {
     var after = Visit.newBuilder().setClinicianId(clinicianId).setStart(range.since());
     if (!page.cursor().isEmpty()) {
       String[] parts = page.cursor().split(" ", 2);
@@ -160,10 +174,19 @@ public record CaseloadService(Transactions transactions) {
             .catalog()
             .getSchedule()
             .listClinicianVisits(after.build(), range.until(), snapshot.asOf(), page.limit());
-    transactions.auditMembers(user, "listVisits", visits.stream().map(Visit::getMemberId));
+    Directory directory = snapshot.catalog().getDirectory();
+    List<Visit> selected =
+        visits.stream()
+            .filter(visit ->
+                memberId.isEmpty()
+                    || memberId.equals(visit.getMemberId())
+                    || memberId.equals(
+                        directory.resolveMerges(visit.getMemberId(), snapshot.asOf())))
+            .toList();
+    transactions.auditMembers(user, "listVisits", selected.stream().map(Visit::getMemberId));
     return new Page<>(
         snapshot.asOf(),
-        visits,
+        selected,
         visits.size() < page.limit()
             ? null
             : visits.getLast().getStart() + " " + visits.getLast().getVisitId());

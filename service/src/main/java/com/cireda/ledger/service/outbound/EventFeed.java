@@ -46,8 +46,26 @@ public final class EventFeed {
    */
   private static final int MAX_ROUND_COUNT = 400;
 
-  /** {@code sourceId} names the source whose patient ids the consumer uses, or is empty. */
-  public record Query(FeedCursor after, Set<FeedEvent.Type> types, String sourceId, int limit) {}
+  /** The same for one member's events, whose rows are known only once they are expanded. */
+  private static final int MAX_MEMBER_ROUND_COUNT = 16;
+
+  /**
+   * Selects a page.
+   *
+   * @param memberId keeps the events that name this member, unless it is empty
+   * @param sourceId names the source whose patient ids the consumer uses, or is empty
+   */
+  public record Query(
+      FeedCursor after, Set<FeedEvent.Type> types, String memberId, String sourceId, int limit) {
+    public Query(FeedCursor after, Set<FeedEvent.Type> types, String sourceId, int limit) {
+      this(after, types, "", sourceId, limit);
+    }
+
+    boolean acceptsEvent(FeedEvent event) {
+      return types.contains(event.type())
+          && (memberId.isEmpty() || event.listMemberIds().contains(memberId));
+    }
+  }
 
   /**
    * An event, with what its consumer's source adds.
@@ -120,7 +138,8 @@ public final class EventFeed {
     long byteCount = 0;
     long addedBytes = 0;
     FeedCursor cursor = query.after();
-    for (int round = 0; round < MAX_ROUND_COUNT && scan.hasNext(); round++) {
+    int maxRoundCount = query.memberId().isEmpty() ? MAX_ROUND_COUNT : MAX_MEMBER_ROUND_COUNT;
+    for (int round = 0; round < maxRoundCount && scan.hasNext(); round++) {
       List<Row> rows = scan.takeRows(ROWS_PER_ROUND);
       List<Row> selected =
           rows.stream()
@@ -143,7 +162,7 @@ public final class EventFeed {
           if (limit.isReachedBy(items.size(), countedBytes)) {
             return new EventPage(snapshot.asOf(), items, new FeedCursor(row.key(), index), true);
           }
-          if (query.types().contains(event.type())) {
+          if (query.acceptsEvent(event)) {
             items.add(
                 createItem(
                     snapshot, event, new FeedCursor(row.key(), index + 1), query.sourceId()));

@@ -123,6 +123,37 @@ public final class Worklist {
               filter,
               request.limit());
     }
+    return describePage(user, snapshot, page);
+  }
+
+  /** As {@link #listRecommendations}, for one member. It reads no index. */
+  public WorklistPage listMemberRecommendations(
+      Principal user, String memberId, Filter filter, PageRequest request) {
+    Snapshot snapshot = transactions.beginRead(user, request.asOf());
+    byte[] firstKey = parseCursor(request);
+    List<WorklistEntry> entries =
+        WorklistEntry.readMemberEntries(
+            snapshot,
+            snapshot.getMember(memberId).getMemberId(),
+            state ->
+                (filter.severity() == null || filter.severity() == state.getSeverity())
+                    && acceptsState(snapshot, state, filter));
+    List<Selected> items =
+        selectItems(snapshot, entries, filter).stream()
+            .filter(item -> Arrays.compareUnsigned(item.entry().key().encode(), firstKey) >= 0)
+            .toList();
+    return describePage(
+        user,
+        snapshot,
+        items.size() <= request.limit()
+            ? new Page<>(snapshot.asOf(), items, null)
+            : new Page<>(
+                snapshot.asOf(),
+                items.subList(0, request.limit()),
+                HexFormat.of().formatHex(items.get(request.limit()).entry().key().encode())));
+  }
+
+  private WorklistPage describePage(Principal user, Snapshot snapshot, Page<Selected> page) {
     List<Item> items = describeItems(snapshot, page.items());
     transactions.auditMembers(
         user, "listRecommendations", items.stream().map(item -> item.version().getMemberId()));
@@ -251,7 +282,9 @@ public final class Worklist {
                       && (filter.severity() == null
                           || filter.severity().getNumber() == key.status()))
               .toList();
-      for (Selected item : selectItems(snapshot, keys, filter)) {
+      List<WorklistEntry> entries =
+          WorklistEntry.readEntries(snapshot, keys, state -> acceptsState(snapshot, state, filter));
+      for (Selected item : selectItems(snapshot, entries, filter)) {
         if (items.size() == limit) {
           return new Page<>(
               snapshot.asOf(), items, HexFormat.of().formatHex(item.entry().key().encode()));
@@ -267,16 +300,14 @@ public final class Worklist {
     return Arrays.copyOfRange(key, pager.from().length, key.length);
   }
 
+  private static boolean acceptsState(Snapshot snapshot, RecommendationState state, Filter filter) {
+    return (filter.disposition() == null || getDisposition(snapshot, state) == filter.disposition())
+        && !(Boolean.FALSE.equals(filter.isDelivered()) && isDecided(snapshot, state));
+  }
+
   /** A decision shows that its version was delivered, so only the others need a search. */
-  private static List<Selected> selectItems(Snapshot snapshot, List<FeedKey> keys, Filter filter) {
-    List<WorklistEntry> entries =
-        WorklistEntry.readEntries(
-            snapshot,
-            keys,
-            state ->
-                (filter.disposition() == null
-                        || getDisposition(snapshot, state) == filter.disposition())
-                    && !(Boolean.FALSE.equals(filter.isDelivered()) && isDecided(snapshot, state)));
+  private static List<Selected> selectItems(
+      Snapshot snapshot, List<WorklistEntry> entries, Filter filter) {
     List<RecommendationVersion> undecided =
         entries.stream()
             .filter(entry -> !isDecided(snapshot, entry.state()))

@@ -12,6 +12,8 @@ import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.service.transaction.Snapshot;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -43,6 +45,27 @@ record WorklistEntry(
     return readCandidates(snapshot, readStates(snapshot, keys), filter).stream()
         .filter(entry -> entry.isListed(feedStartTime))
         .toList();
+  }
+
+  /** Returns the entries of a member's standing versions that pass {@code filter}, in key order. */
+  static List<WorklistEntry> readMemberEntries(
+      Snapshot snapshot, String memberId, Predicate<RecommendationState> filter) {
+    MemberState memberState =
+        Snapshot.parseState(snapshot.readRows(snapshot.planStateRead(memberId)));
+    var entries = new ArrayList<WorklistEntry>();
+    for (RecommendationState state : memberState.getRecommendationsList()) {
+      if (!state.hasWithdrawal() && filter.test(state)) {
+        VersionId id = VersionId.of(memberId, state);
+        RecommendationVersion version =
+            Recommendations.removeEvidence(snapshot.streamVersions(List.of(id)).next());
+        FeedKey key =
+            FeedKey.ofVersion(
+                Recommendations.getWaitingSince(version), id, state.getSeverityValue());
+        entries.add(new WorklistEntry(key, memberState, state, version));
+      }
+    }
+    entries.sort(Comparator.comparing(entry -> entry.key().encode(), Arrays::compareUnsigned));
+    return entries;
   }
 
   /** Returns those of {@code keys} that list a version at {@code snapshot}, or may do so later. */

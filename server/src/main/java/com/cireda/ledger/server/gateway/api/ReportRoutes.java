@@ -20,6 +20,7 @@ import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.service.outbound.DecisionReport;
 import com.cireda.ledger.service.outbound.MemberExport;
 import com.cireda.ledger.service.outbound.Worklist;
+import com.cireda.ledger.service.paging.PageRequest;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.view.AsOf;
 import com.cireda.ledger.service.view.RecommendationView;
@@ -87,8 +88,12 @@ public final class ReportRoutes {
                 request,
                 "delivered",
                 text -> Texts.checkChoice(text, "true", "false").equals("true")));
+    String memberId = Queries.getFilter(request, "memberId");
+    PageRequest range = Queries.getSmallPage(request);
     Worklist.WorklistPage page =
-        worklist.listRecommendations(request.getCaller(), filter, Queries.getSmallPage(request));
+        memberId.isEmpty()
+            ? worklist.listRecommendations(request.getCaller(), filter, range)
+            : worklist.listMemberRecommendations(request.getCaller(), memberId, filter, range);
     return Replies.ofPage(
         request,
         new AsOf<>(page.items().asOf(), page.items().items(), page.items().nextCursor()),

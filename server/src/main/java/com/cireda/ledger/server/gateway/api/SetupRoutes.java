@@ -54,7 +54,15 @@ public final class SetupRoutes {
     List<Visit> visits =
         request.decodeBody(body ->
             body.getObjects("visits", ObservationJson.MAX_ROW_COUNT, MemberJson::readVisit));
-    return Replies.ofCommit(getSetup(request).putVisits(request.getCaller(), visits));
+    long systemTime = getSetup(request).putVisits(request.getCaller(), visits);
+    List<String> clinicianIds = ledger.getCaseloads().listCliniciansWithoutDevice(visits);
+    return Replies.ofCommit(
+        systemTime,
+        json -> {
+          if (!clinicianIds.isEmpty()) {
+            json.putStrings("clinicianIdsWithoutDevice", clinicianIds);
+          }
+        });
   }
 
   private Reply listVisits(Request request) {
@@ -72,6 +80,7 @@ public final class SetupRoutes {
             .listVisits(
                 request.getCaller(),
                 clinicianId,
+                Queries.getFilter(request, "memberId"),
                 Queries.getTimeRange(request),
                 Queries.getPage(request)),
         (json, visit) -> {
