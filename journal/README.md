@@ -21,6 +21,7 @@ One entry per design decision: the problem, the options with their measurements,
 - [Uploads on a poor link](poor-links.md)
 - [The storm's slowest 1%](storm-tail.md)
 - [The chart in the package](charts.md)
+- [Charts on the replicas](charts-on-replicas.md)
 - [Findings as offline commands](findings.md)
 - [Explaining conflicts, and telling a device that a decision was undermined](notices-and-reviews.md)
 - [Notices that follow the clinician, and erasing after a recall](notices-by-clinician.md)

@@ -1,7 +1,7 @@
 # The chart in the package
 
 **Problem.** In a user trial, a nurse offline saw a recommendation to stop a drug, but neither its dose, its prescriber
-nor the member's other medications.
+nor the member's other medications. This entry describes the gateway's cache of releases 0.4.0 and 0.5.0, which [the replicas' cache](charts-on-replicas.md) has replaced.
 
 | Option | Cost | Result |
 |---|---|---|

@@ -27,6 +27,9 @@ public final class CachedCharts {
   /** Bounds an extension to about 1,000 facts. */
   private static final int MAX_EXTENSION_BYTES = 128 << 10;
 
+  /** About four visits. Adding them again costs less than writing the state after each. */
+  private static final int MAX_UNSAVED_BYTES = 4 << 10;
+
   private static final int MAX_BYTES_AFTER_CHECKPOINT = 512 << 10;
 
   /** A larger filter is stored apart, so that an extension does not write it again. */
@@ -55,6 +58,11 @@ public final class CachedCharts {
 
   /** Returns the cached chart, extended to {@code asOf}, or null if it must be derived. */
   public @Nullable EncodedChart findChart(String memberId, Environment environment, long asOf) {
+    return extendChart(memberId, environment, asOf, MAX_UNSAVED_BYTES);
+  }
+
+  private @Nullable EncodedChart extendChart(
+      String memberId, Environment environment, long asOf, int maxUnsavedBytes) {
     MemberCache.Entry entry = cache.findEntry(Kind.CHART, memberId, asOf);
     ChartState base = entry == null ? null : ChartState.decode(entry.value());
     if (base == null || !base.appliesTo(environment, asOf)) {
@@ -68,18 +76,27 @@ public final class CachedCharts {
                 base.asOf(),
                 base.isNearlyFull(),
                 MAX_EXTENSION_BYTES);
-    ChartState extended =
-        later == null
-            ? null
-            : ChartSummarizer.extendChart(
-                base,
-                parseBlocks(later, asOf),
-                () -> findSpilledFilter(memberId, base),
-                environment,
-                asOf);
-    return extended != null && (extended.asOf() == base.asOf() || tryPutState(memberId, extended))
-        ? extended.getChart()
-        : null;
+    if (later == null) {
+      return null;
+    }
+    List<ChartBlock> added = parseBlocks(later, asOf);
+    if (added.isEmpty() && base.listExpiredSections(asOf).isEmpty()) {
+      return base.getChart();
+    }
+    ChartSummarizer summarizer =
+        ChartSummarizer.extendChart(
+            base, added, () -> findSpilledFilter(memberId, base), environment, asOf);
+    if (summarizer == null) {
+      return null;
+    }
+    // A sync with findings is probably followed by another, which could not copy this chart.
+    if (later.length <= maxUnsavedBytes
+        && !added.isEmpty()
+        && added.getLast().getSystemTime() == asOf) {
+      return summarizer.buildChart();
+    }
+    ChartState extended = summarizer.buildState();
+    return tryPutState(memberId, extended) ? extended.getChart() : null;
   }
 
   /** Derives the chart, which may take seconds and wait for memory. */
@@ -118,8 +135,9 @@ public final class CachedCharts {
     return state.getChart();
   }
 
+  /** Also brings the cached chart up to date. */
   public EncodedChart findOrDeriveChart(String memberId, Environment environment, long asOf) {
-    EncodedChart found = findChart(memberId, environment, asOf);
+    EncodedChart found = extendChart(memberId, environment, asOf, 0);
     return found != null ? found : deriveChart(memberId, environment, asOf);
   }
 

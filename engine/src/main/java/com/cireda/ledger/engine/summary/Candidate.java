@@ -1,12 +1,12 @@
 package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.rules.RuleBundle;
-import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.summary.Placement.Role;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +15,8 @@ import org.jspecify.annotations.Nullable;
  * encoding.
  */
 final class Candidate {
-  /** The group's number, the flags and the content's length, which are all that a reply reads. */
-  private static final int PREFIX_BYTES = 2 + Integer.BYTES;
-
-  /** The four hashes, the three times, the position, the day count and {@link #plainBytes}. */
-  private static final int SUFFIX_BYTES = 7 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
+  /** The flags, four hashes, three times, the position, the day count and {@link #plainBytes}. */
+  static final int STORED_BYTES = 1 + 7 * Long.BYTES + Integer.BYTES + 2 * Character.BYTES;
 
   private static final int ROLE_MASK = 3;
   private static final int FILL_FLAG = 4;
@@ -60,7 +57,7 @@ final class Candidate {
   /** Null once it is encoded. */
   private @Nullable Fact fact;
 
-  private ByteSpan content = ByteSpan.EMPTY;
+  private @Nullable ChartFact content;
 
   Candidate(
       Fact fact,
@@ -90,10 +87,9 @@ final class Candidate {
   }
 
   /** Reads what {@link #write} wrote. */
-  Candidate(ByteBuffer input) {
-    input.get();
+  Candidate(ByteBuffer input, ChartFact content) {
+    this.content = content;
     flags = input.get();
-    content = readContent(input);
     codeHash = input.getLong();
     groupHash = input.getLong();
     seriesHash = input.getLong();
@@ -106,21 +102,10 @@ final class Candidate {
     plainBytes = input.getChar();
   }
 
-  /** Reads what a reply needs of what {@link #write} wrote. */
-  static ChartSummary.Item readItem(ByteBuffer input) {
-    int group = input.get();
-    boolean isDisputed = (input.get() & DISPUTED_FLAG) != 0;
-    ByteSpan content = readContent(input);
-    input.position(input.position() + SUFFIX_BYTES);
-    return new ChartSummary.Item(content, group, isDisputed);
-  }
-
-  void write(int group, ByteBuffer output) {
+  /** Writes all but the content. */
+  void write(ByteBuffer output) {
     output
-        .put((byte) group)
         .put((byte) flags)
-        .putInt(content.getLength())
-        .put(content.data(), content.start(), content.getLength())
         .putLong(codeHash)
         .putLong(groupHash)
         .putLong(seriesHash)
@@ -133,8 +118,12 @@ final class Candidate {
         .putChar((char) plainBytes);
   }
 
-  int measureStoredBytes() {
-    return PREFIX_BYTES + content.getLength() + SUFFIX_BYTES;
+  ChartFact getContent() {
+    return Objects.requireNonNull(content);
+  }
+
+  ChartSummary.Item toItem(int group) {
+    return new ChartSummary.Item(getContent(), group, (flags & DISPUTED_FLAG) != 0);
   }
 
   long getLastTime() {
@@ -163,7 +152,7 @@ final class Candidate {
     return plainBytes;
   }
 
-  /** Must precede {@link #getPlainBytes}, {@link #measureStoredBytes} and {@link #write}. */
+  /** Must precede {@link #getPlainBytes}, {@link #getContent} and {@link #write}. */
   void encodeFact(Set<RecordKey> disputedKeys, RuleBundle rules) {
     if (fact != null) {
       if (!disputedKeys.isEmpty() && disputedKeys.contains(RecordKey.of(fact))) {
@@ -174,16 +163,9 @@ final class Candidate {
       Fact counted =
           abridged.getDetails().isEmpty() ? abridged : abridged.toBuilder().clearDetails().build();
       plainBytes = Math.min(counted.getSerializedSize(), Character.MAX_VALUE);
-      content = ChartColumns.encodeItem(abridged);
+      content = ChartFact.of(abridged);
       fact = null;
     }
-  }
-
-  private static ByteSpan readContent(ByteBuffer input) {
-    int length = input.getInt();
-    int start = input.arrayOffset() + input.position();
-    input.position(input.position() + length);
-    return new ByteSpan(input.array(), start, start + length);
   }
 
   private static Fact abridgeFact(Fact fact, RuleBundle rules) {

@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.storage.WireWriter;
-import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.protocol.Wire.Chart.Flag;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,52 +19,13 @@ final class ChartColumns {
   private static final int VALUE_FLAGS =
       Flag.HAS_VALID_FROM_TIME_VALUE | Flag.HAS_VALUE_NUMBER_VALUE;
 
-  /** A fact, split like the columns. The last two components are zero unless they are flagged. */
-  private record Item(
-      ByteSpan origin,
-      ByteSpan subject,
-      ByteSpan recordId,
-      int flags,
-      long systemTime,
-      long validFromTime,
-      long valueBits) {
-    static Item decode(ByteSpan content) {
-      var input = new WireReader(content);
-      return new Item(
-          input.readBytes(),
-          input.readBytes(),
-          input.readBytes(),
-          (int) input.readVarint(),
-          input.readVarint(),
-          input.readSignedVarint(),
-          input.readFixed64());
-    }
-
-    ByteSpan encode() {
-      var output =
-          new WireWriter(origin.getLength() + subject.getLength() + recordId.getLength() + 48);
-      output.appendDelimited(origin);
-      output.appendDelimited(subject);
-      output.appendDelimited(recordId);
-      output.appendVarint(flags);
-      output.appendVarint(systemTime);
-      output.appendSignedVarint(validFromTime);
-      output.appendFixed64(valueBits);
-      return output.toSpan();
-    }
-
-    boolean hasFlag(int flag) {
-      return (flags & flag) != 0;
-    }
-  }
-
   private ChartColumns() {}
 
   /** Generated code takes several times as long, and this runs for each change of a chart. */
   static ByteSpan encodeChart(ChartSummary summary) {
     Map<ChartSection, ChartSummary.Section> sections = summary.sections();
     var output = new WireWriter(summary.countBytes() + 64);
-    var items = new ArrayList<Item>(64);
+    var items = new ArrayList<ChartFact>(64);
     var flags = new WireWriter(128);
     for (ChartSection name : ChartSection.values()) {
       ChartSummary.Section section = Objects.requireNonNull(sections.get(name));
@@ -74,7 +35,7 @@ final class ChartColumns {
         int groupFlag = item.group() == group ? 0 : Flag.NEXT_GROUP_VALUE;
         group += groupFlag == 0 ? 0 : 1;
         checkArgument(item.group() == group, "group %s is not consecutive", item.group());
-        items.add(Item.decode(item.content()));
+        items.add(item.content());
         flags.appendVarint(
             items.getLast().flags() | groupFlag | (item.isDisputed() ? Flag.DISPUTED_VALUE : 0));
       }
@@ -82,7 +43,7 @@ final class ChartColumns {
     var origins = new Dictionary<ByteSpan>();
     var subjects = new Dictionary<ByteSpan>();
     var systemTimes = new Dictionary<Long>();
-    for (Item item : items) {
+    for (ChartFact item : items) {
       origins.addValue(item.origin());
       subjects.addValue(item.subject());
       systemTimes.addValue(item.systemTime());
@@ -111,58 +72,12 @@ final class ChartColumns {
         group += (flags & Flag.NEXT_GROUP_VALUE) == 0 ? 0 : 1;
         items.add(
             new ChartSummary.Item(
-                columns.readItem(flags & VALUE_FLAGS).encode(),
-                group,
-                (flags & Flag.DISPUTED_VALUE) != 0));
+                columns.readItem(flags & VALUE_FLAGS), group, (flags & Flag.DISPUTED_VALUE) != 0));
       }
       sections.put(
           name, new ChartSummary.Section(items, header.getOmittedCount(), header.getIncomplete()));
     }
     return new ChartSummary(sections);
-  }
-
-  /** Returns a fact with the same JSON as the argument of {@link #encodeItem}. */
-  static Fact decodeItem(ByteSpan content) {
-    Item item = Item.decode(content);
-    var shared = new WireWriter(content.getLength());
-    shared.appendBytes(item.origin());
-    shared.appendBytes(item.subject());
-    Fact.Builder fact =
-        WireFacts.decodeFact(shared.toSpan().parseMessage(Wire.Fact.parser()))
-            .setRecordId(item.recordId().decodeText())
-            .setSystemTime(item.systemTime())
-            .setValidFrom(item.validFromTime());
-    if (item.hasFlag(Flag.HAS_VALUE_NUMBER_VALUE)) {
-      fact.setValue(Double.longBitsToDouble(item.valueBits()));
-    }
-    return fact.build();
-  }
-
-  static ByteSpan encodeItem(Fact fact) {
-    Wire.Fact.Builder subject = WireFacts.encodeFact(fact);
-    Wire.Fact.Builder origin =
-        Wire.Fact.newBuilder()
-            .setSourceId(subject.getSourceId())
-            .setPatientId(subject.getPatientId())
-            .setRevision(subject.getRevision());
-    WireFacts.setIfPositive(subject.getTypeValue(), origin::setTypeValue);
-    WireFacts.setIfNotEmpty(subject.getSystem(), origin::setSystem);
-    int flags =
-        (subject.hasValidFromTime() ? Flag.HAS_VALID_FROM_TIME_VALUE : 0)
-            | (subject.hasValueNumber() ? Flag.HAS_VALUE_NUMBER_VALUE : 0);
-    long validFromTime = subject.getValidFromTime();
-    double value = subject.getValueNumber();
-    subject.clearSourceId().clearPatientId().clearRevision().clearType().clearSystem();
-    subject.clearRecordId().clearSystemTime().clearValidFromTime().clearValueNumber();
-    return new Item(
-            ByteSpan.of(origin.build().toByteArray()),
-            ByteSpan.of(subject.build().toByteArray()),
-            ByteSpan.ofText(fact.getRecordId()),
-            flags,
-            fact.getSystemTime(),
-            validFromTime,
-            Double.doubleToRawLongBits(value))
-        .encode();
   }
 
   private static void writeHeader(ChartSummary.Section section, WireWriter output) {
@@ -173,11 +88,11 @@ final class ChartColumns {
     output.endField(start);
   }
 
-  private static void writeUnsharedColumns(List<Item> items, WireWriter output) {
+  private static void writeUnsharedColumns(List<ChartFact> items, WireWriter output) {
     var times = new ArrayList<Long>(items.size());
     var values = new WireWriter(Long.BYTES * items.size());
     int unitMicros = 1_000_000;
-    for (Item item : items) {
+    for (ChartFact item : items) {
       output.putBytes(Wire.Chart.RECORD_IDS_FIELD_NUMBER, item.recordId());
       if (item.hasFlag(Flag.HAS_VALID_FROM_TIME_VALUE)) {
         times.add(item.validFromTime());
@@ -209,14 +124,19 @@ final class ChartColumns {
   private static final class Dictionary<T> {
     final List<T> values = new ArrayList<>(32);
     final WireWriter indexes = new WireWriter(128);
+    private final Map<T, Integer> indexesByValue = HashMap.newHashMap(64);
+    private int lastIndex = -1;
 
-    /** A chart has at most 500 items, and equal values are mostly adjacent. */
+    /** Equal values are mostly adjacent. */
     void addValue(T value) {
-      int index = values.lastIndexOf(value);
-      indexes.appendVarint(index < 0 ? values.size() : index);
-      if (index < 0) {
-        values.add(value);
+      if (lastIndex < 0 || !value.equals(values.get(lastIndex))) {
+        Integer known = indexesByValue.putIfAbsent(value, values.size());
+        lastIndex = known == null ? values.size() : known;
+        if (known == null) {
+          values.add(value);
+        }
       }
+      indexes.appendVarint(lastIndex);
     }
   }
 
@@ -252,13 +172,13 @@ final class ChartColumns {
       }
     }
 
-    Item readItem(int flags) {
+    ChartFact readItem(int flags) {
       boolean hasTime = (flags & Flag.HAS_VALID_FROM_TIME_VALUE) != 0;
       if (hasTime) {
         validFromTime +=
             readers[Wire.Chart.VALID_FROM_DELTAS_FIELD_NUMBER].readSignedVarint() * unitMicros;
       }
-      return new Item(
+      return new ChartFact(
           origins.get(readNext(Wire.Chart.ORIGIN_INDEXES_FIELD_NUMBER)),
           subjects.get(readNext(Wire.Chart.SUBJECT_INDEXES_FIELD_NUMBER)),
           recordIds.get(itemIndex++),

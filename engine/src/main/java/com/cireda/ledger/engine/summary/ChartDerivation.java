@@ -66,10 +66,6 @@ record ChartDerivation(
       }
     }
     return ChartSummarizer.summarizeRecords(
-        records,
-        records.subList(Math.max(0, records.size() - RecentRecords.MAX_COUNT), records.size()),
-        omitted,
-        environment,
-        asOf);
+        records, RecentRecords.listLatest(records), omitted, environment, asOf);
   }
 }

@@ -5,6 +5,7 @@ import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.storage.WireWriter;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,12 @@ record ChartState(
 
   ByteSpan getSection(ChartSection section) {
     return Objects.requireNonNull(sections.get(section));
+  }
+
+  List<ChartSection> listExpiredSections(long systemTime) {
+    return sections.keySet().stream()
+        .filter(section -> SectionBuilder.readNextChange(getSection(section)) <= systemTime)
+        .toList();
   }
 
   /** Whether it was made under {@code environment}, and not after {@code systemTime}. */

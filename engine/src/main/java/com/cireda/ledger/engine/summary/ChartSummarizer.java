@@ -19,9 +19,9 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +36,14 @@ final class ChartSummarizer {
   private final ChartLayout layout;
   private final long asOf;
   private final @Nullable ChartState base;
+  private final Map<ChartSection, ChartSummary.Section> baseItems;
   private final Map<ChartSection, SectionBuilder> builders = new EnumMap<>(ChartSection.class);
   private final Set<RecordKey> disputedKeys = new HashSet<>();
   private final RecentRecords recent;
+
+  /** The new records of an extension, which only a state needs in {@link #recent}. */
+  private final List<RecordHistory> newRecords = new ArrayList<>();
+
   private RecordFilter.@Nullable Builder filter;
 
   private ChartSummarizer(
@@ -47,6 +52,7 @@ final class ChartSummarizer {
     layout = ChartLayout.of(environment);
     this.asOf = asOf;
     this.base = base;
+    baseItems = base == null ? Map.of() : base.getChart().decodeSummary().sections();
     this.filter = filter.toBuilder();
     recent = new RecentRecords(base == null ? ByteSpan.EMPTY : base.recentRecords());
   }
@@ -81,25 +87,18 @@ final class ChartSummarizer {
   }
 
   /**
-   * Returns the chart as of {@code asOf}, at a cost that follows the changed sections. Returns null
-   * if that needs facts that {@code base} lacks, as after an old record's correction.
+   * Continues {@code base} to {@code asOf}, at a cost that follows the changed sections. Returns
+   * null if that needs facts that {@code base} lacks, as after an old record's correction.
    *
    * @param added all blocks after {@code base}
    * @param spilled supplies the filter of {@link ChartState#spilledAt}, or null if it is lost
    */
-  static @Nullable ChartState extendChart(
+  static @Nullable ChartSummarizer extendChart(
       ChartState base,
       List<ChartBlock> added,
       Supplier<@Nullable RecordFilter> spilled,
       Environment environment,
       long asOf) {
-    List<ChartSection> expired =
-        Stream.of(ChartSection.values())
-            .filter(section -> SectionBuilder.readNextChange(base.getSection(section)) <= asOf)
-            .toList();
-    if (added.isEmpty() && expired.isEmpty()) {
-      return base;
-    }
     RecordFilter filter = base.filter();
     if (filter == null || Iterables.any(added, block -> block.getUnlinkedCount() > 0)) {
       return null;
@@ -116,74 +115,92 @@ final class ChartSummarizer {
       known.add(older);
     }
     var summarizer = new ChartSummarizer(environment, asOf, base, filter);
-    if (!expired.stream().allMatch(name -> summarizer.getBuilder(name).tryRemoveExpired(asOf))) {
-      return null;
-    }
-    for (RecordHistory record :
-        Timeline.ofBlocks(added, _ -> true, environment.engineVersion()).getRecords().values()) {
-      if (!summarizer.tryAddRevisions(record, known)) {
+    for (ChartSection section : base.listExpiredSections(asOf)) {
+      if (!summarizer.getBuilder(section).tryRemoveExpired(asOf)) {
         return null;
       }
     }
-    return summarizer.buildState();
+    for (RecordHistory record :
+        Timeline.ofBlocks(added, _ -> true, environment.engineVersion()).getRecords().values()) {
+      if (!Iterables.any(known, other -> Iterables.any(record.getRevisions(), other::mayConcern))) {
+        summarizer.newRecords.add(record);
+        summarizer.addRecord(record);
+      } else if (!summarizer.tryReviseRecord(record, known)) {
+        return null;
+      }
+    }
+    return summarizer;
   }
 
   /**
    * {@code record} has only the revisions that follow the base, whose filters are {@code known}.
    */
-  private boolean tryAddRevisions(RecordHistory record, List<RecordFilter> known) {
+  private boolean tryReviseRecord(RecordHistory record, List<RecordFilter> known) {
     RecentRecords.Entry entry = RecentRecords.Entry.of(record, layout, asOf);
-    if (Iterables.any(known, filter -> Iterables.any(record.getRevisions(), filter::mayConcern))) {
-      RecentRecords.Entry earlier = entry == null ? null : recent.findEntry(entry);
-      if (entry == null
-          || earlier == null
-          || Iterables.any(known, filter -> filter.mayCover(record.getRevisions().getFirst()))) {
-        return false;
-      }
-      if (entry.revision() <= earlier.revision()) {
-        return entry.revision() < earlier.revision()
-            || entry.contentHash() == earlier.contentHash();
-      }
-      if (earlier.section() != null
-          && !getBuilder(earlier.section()).tryRemoveCandidate(earlier.recordHash())) {
-        return false;
-      }
+    RecentRecords.Entry earlier = entry == null ? null : recent.findEntry(entry);
+    if (entry == null
+        || earlier == null
+        || Iterables.any(known, other -> other.mayCover(record.getRevisions().getFirst()))) {
+      return false;
     }
-    if (entry != null) {
-      recent.putEntry(entry);
+    if (entry.revision() <= earlier.revision()) {
+      return entry.revision() < earlier.revision() || entry.contentHash() == earlier.contentHash();
     }
+    if (earlier.section() != null
+        && !getBuilder(earlier.section()).tryRemoveCandidate(earlier.recordHash())) {
+      return false;
+    }
+    recent.putEntry(entry);
     addRecord(record);
     return true;
   }
 
-  private ChartState buildState() {
-    var sections = new EnumMap<ChartSection, ByteSpan>(ChartSection.class);
+  /** Call either this or {@link #buildState}, once. */
+  EncodedChart buildChart() {
     var shown = new EnumMap<ChartSection, ChartSummary.Section>(ChartSection.class);
     long expiresAt = Long.MAX_VALUE;
     for (ChartSection name : ChartSection.values()) {
-      SectionBuilder builder = builders.get(name);
-      ByteSpan section =
-          builder == null
-              ? getBaseSection(name)
-              : builder.encodeSection(
-                  candidate -> candidate.encodeFact(disputedKeys, environment.rules()));
-      if (builder != null && !builder.isExtensible()) {
+      if (base == null || builders.containsKey(name)) {
+        shown.put(name, getBuilder(name).selectItems(this::encodeFact));
+        expiresAt = Math.min(expiresAt, getBuilder(name).computeExpiry());
+      } else {
+        shown.put(name, Objects.requireNonNull(baseItems.get(name)));
+        expiresAt = Math.min(expiresAt, SectionBuilder.readExpiry(base.getSection(name)));
+      }
+    }
+    return EncodedChart.of(new ChartSummary(shown), expiresAt);
+  }
+
+  ChartState buildState() {
+    for (RecordHistory record : RecentRecords.listLatest(newRecords)) {
+      RecentRecords.Entry entry = RecentRecords.Entry.of(record, layout, asOf);
+      if (entry != null) {
+        recent.putEntry(entry);
+      }
+    }
+    EncodedChart chart = buildChart();
+    var sections = new EnumMap<ChartSection, ByteSpan>(ChartSection.class);
+    sections.putAll(base == null ? Map.of() : base.sections());
+    builders.forEach((name, builder) -> {
+      sections.put(name, builder.encodeSection(this::encodeFact));
+      if (!builder.isExtensible()) {
         filter = null;
       }
-      sections.put(name, section);
-      shown.put(name, SectionBuilder.decodeSection(section));
-      expiresAt = Math.min(expiresAt, SectionBuilder.readExpiry(section));
-    }
+    });
     return new ChartState(
         asOf,
         environment.rulesActivatedAt(),
         environment.engineVersion(),
-        ByteSpan.of(EncodedChart.of(new ChartSummary(shown), expiresAt).toRow()),
+        ByteSpan.of(chart.toRow()),
         sections,
         recent.encodeEntries(),
         filter == null || filter.countHashes() > MAX_FILTER_HASH_COUNT ? null : filter.build(),
         base != null && base.isNearlyFull(),
         base == null ? 0 : base.spilledAt());
+  }
+
+  private void encodeFact(Candidate candidate) {
+    candidate.encodeFact(disputedKeys, environment.rules());
   }
 
   private void addRecord(RecordHistory record) {
@@ -235,12 +252,16 @@ final class ChartSummarizer {
     }
   }
 
-  private ByteSpan getBaseSection(ChartSection section) {
-    return base == null ? ByteSpan.EMPTY : base.getSection(section);
-  }
-
   private SectionBuilder getBuilder(ChartSection section) {
-    return builders.computeIfAbsent(
-        section, _ -> new SectionBuilder(getBaseSection(section), recent));
+    SectionBuilder builder = builders.get(section);
+    if (builder == null) {
+      builder = new SectionBuilder(recent);
+      builders.put(section, builder);
+      if (base != null) {
+        builder.addSection(
+            base.getSection(section), Objects.requireNonNull(baseItems.get(section)));
+      }
+    }
+    return builder;
   }
 }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.engine.summary;
 
-import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.model.Fact;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +14,18 @@ public record ChartSummary(Map<ChartSection, Section> sections) {
   public record Section(List<Item> items, int omittedCount, boolean isIncomplete) {}
 
   /**
-   * A fact with long texts shortened, encoded as its parts of the {@link ChartColumns}.
+   * A fact with long texts shortened.
    *
    * @param group shared within a section by the facts about one drug, allergy, condition or test
    */
-  public record Item(ByteSpan content, int group, boolean isDisputed) {
+  public record Item(ChartFact content, int group, boolean isDisputed) {
     public Item(Fact fact, int group, boolean isDisputed) {
-      this(ChartColumns.encodeItem(fact), group, isDisputed);
+      this(ChartFact.of(fact), group, isDisputed);
     }
 
     /** Returns the fields that a package shows. */
     public Fact decodeFact() {
-      return ChartColumns.decodeItem(content);
+      return content.decodeFact();
     }
   }
 
@@ -34,7 +33,7 @@ public record ChartSummary(Map<ChartSection, Section> sections) {
     int byteCount = 0;
     for (Section section : sections.values()) {
       for (Item item : section.items()) {
-        byteCount += item.content().getLength();
+        byteCount += item.content().countBytes();
       }
     }
     return byteCount;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * that record alone. A section keeps the candidates that they hide.
  */
 final class RecentRecords {
-  static final int MAX_COUNT = 16;
+  private static final int MAX_COUNT = 16;
 
   private static final int ENTRY_BYTES = Integer.BYTES + 3 * Long.BYTES + 1;
   private static final List<ChartSection> SECTIONS = List.of(ChartSection.values());
@@ -88,6 +88,10 @@ final class RecentRecords {
               input.getLong(),
               ordinal < 0 ? null : SECTIONS.get(ordinal)));
     }
+  }
+
+  static List<RecordHistory> listLatest(List<RecordHistory> records) {
+    return records.subList(Math.max(0, records.size() - MAX_COUNT), records.size());
   }
 
   ByteSpan encodeEntries() {

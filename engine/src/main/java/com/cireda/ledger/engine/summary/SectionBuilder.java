@@ -1,6 +1,8 @@
 package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireReader;
+import com.cireda.ledger.engine.storage.WireWriter;
 import com.cireda.ledger.engine.summary.Placement.Role;
 import com.google.common.base.Suppliers;
 import java.nio.ByteBuffer;
@@ -15,7 +17,7 @@ import java.util.stream.Collectors;
 /**
  * Groups the candidates of one section, and bounds their number and size. The result does not
  * depend on the order in which they are added. An encoded section has a header, the shown
- * candidates, and those that a later fact can reveal.
+ * candidates, those that a later fact can reveal, and the contents of the latter.
  */
 final class SectionBuilder {
   private static final int MAX_ITEM_COUNT = 100;
@@ -27,10 +29,8 @@ final class SectionBuilder {
   /** With more candidates than this, only the shown ones are encoded. */
   private static final int MAX_EXTENSIBLE_COUNT = 1000;
 
-  /**
-   * The two times of expiry, whether it is incomplete, and the counts of shown and omitted items.
-   */
-  private static final int HEADER_BYTES = 2 * Long.BYTES + 2 + Integer.BYTES;
+  /** The two times of expiry, and the number of candidates. */
+  private static final int HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private static final Comparator<Candidate> NEWEST_FIRST =
       (first, second) ->
@@ -53,35 +53,33 @@ final class SectionBuilder {
   /** The hidden candidates that time, or a revision of a recent record, can remove or reveal. */
   private final List<Candidate> reserves = new ArrayList<>();
 
+  // The result of selectItems, in which the candidates are in one of these.
+  private final List<Candidate> shownCandidates = new ArrayList<>();
+  private final List<Candidate> unshownCandidates = new ArrayList<>();
+
   private final RecentRecords recent;
   private int droppedCount;
   private boolean isIncomplete;
 
-  /** Continues {@code section}, which is empty, or was encoded by an extensible builder. */
-  SectionBuilder(ByteSpan section, RecentRecords recent) {
+  SectionBuilder(RecentRecords recent) {
     this.recent = recent;
-    if (section.getLength() > 0) {
-      ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
-      isIncomplete = input.get(section.start() + 2 * Long.BYTES) != 0;
-      for (input.position(section.start() + HEADER_BYTES); input.hasRemaining(); ) {
-        candidates.add(new Candidate(input));
-      }
-    }
   }
 
-  static ChartSummary.Section decodeSection(ByteSpan section) {
-    if (section.getLength() == 0) {
-      return new ChartSummary.Section(List.of(), 0, false);
-    }
+  /** Continues {@code section}, which an extensible builder has encoded with {@code shown}. */
+  void addSection(ByteSpan section, ChartSummary.Section shown) {
+    isIncomplete = shown.isIncomplete();
     ByteBuffer input = ByteBuffer.wrap(section.data(), section.start(), section.getLength());
-    boolean isIncomplete = input.position(section.start() + 2 * Long.BYTES).get() != 0;
-    int shownCount = input.get();
-    int omittedCount = input.getInt();
-    var items = new ArrayList<ChartSummary.Item>(shownCount);
-    while (items.size() < shownCount) {
-      items.add(Candidate.readItem(input));
+    int count = input.position(section.start() + 2 * Long.BYTES).getInt();
+    int contentStart = input.position() + count * Candidate.STORED_BYTES;
+    var contents = new WireReader(new ByteSpan(section.data(), contentStart, section.end()));
+    for (int index = 0; index < count; index++) {
+      candidates.add(
+          new Candidate(
+              input,
+              index < shown.items().size()
+                  ? shown.items().get(index).content()
+                  : ChartFact.read(contents)));
     }
-    return new ChartSummary.Section(items, omittedCount, isIncomplete);
   }
 
   /**
@@ -97,9 +95,7 @@ final class SectionBuilder {
   }
 
   private static long readTime(ByteSpan section, int offset) {
-    return section.getLength() == 0
-        ? Long.MAX_VALUE
-        : ByteBuffer.wrap(section.data()).getLong(section.start() + offset);
+    return ByteBuffer.wrap(section.data()).getLong(section.start() + offset);
   }
 
   /** Returns false if a candidate has changed by {@code asOf} other than by aging out. */
@@ -133,21 +129,19 @@ final class SectionBuilder {
     return candidates.size() == previousCount - 1;
   }
 
-  /** Whether the encoded section has every candidate. Call it after {@link #encodeSection}. */
+  /** Whether the encoded section has every candidate. Call it after {@link #selectItems}. */
   boolean isExtensible() {
     return droppedCount == 0 && candidates.size() + reserves.size() <= MAX_EXTENSIBLE_COUNT;
   }
 
   /** Takes every group's newest fact before any group's second. */
-  ByteSpan encodeSection(Consumer<Candidate> factEncoder) {
+  ChartSummary.Section selectItems(Consumer<Candidate> factEncoder) {
     removeHidden();
-    var unshown = new ArrayList<Candidate>();
-    List<List<Candidate>> groups = listGroups(unshown);
+    List<List<Candidate>> groups = listGroups(unshownCandidates);
     int[] shownCounts = new int[groups.size()];
-    int totalCount = candidates.size() - unshown.size();
+    int totalCount = candidates.size() - unshownCandidates.size();
     int shownCount = 0;
     int plainBytes = 0;
-    int storedBytes = HEADER_BYTES;
     for (int rank = 0;
         shownCount < Math.min(totalCount, MAX_ITEM_COUNT) && plainBytes < MAX_BYTES;
         rank++) {
@@ -158,51 +152,63 @@ final class SectionBuilder {
           Candidate candidate = groups.get(group).get(rank);
           factEncoder.accept(candidate);
           plainBytes += candidate.getPlainBytes();
-          storedBytes += candidate.measureStoredBytes();
           shownCounts[group]++;
           shownCount++;
         }
       }
     }
-    for (int group = 0; shownCount < totalCount && group < groups.size(); group++) {
-      unshown.addAll(groups.get(group).subList(shownCounts[group], groups.get(group).size()));
-    }
-    unshown.addAll(reserves);
-    if (!isExtensible()) {
-      unshown.clear();
-    }
-    for (Candidate candidate : unshown) {
-      factEncoder.accept(candidate);
-      storedBytes += candidate.measureStoredBytes();
-    }
-
-    ByteBuffer output = ByteBuffer.allocate(storedBytes);
-    writeExpiries(output);
-    output
-        .put((byte) (isIncomplete ? 1 : 0))
-        .put((byte) shownCount)
-        .putInt(droppedCount + totalCount - shownCount);
+    var items = new ArrayList<ChartSummary.Item>(shownCount);
     for (int group = 0; group < groups.size(); group++) {
-      for (int rank = 0; rank < shownCounts[group]; rank++) {
-        groups.get(group).get(rank).write(group, output);
+      for (int rank = 0; rank < groups.get(group).size(); rank++) {
+        Candidate candidate = groups.get(group).get(rank);
+        if (rank < shownCounts[group]) {
+          shownCandidates.add(candidate);
+          items.add(candidate.toItem(group));
+        } else {
+          unshownCandidates.add(candidate);
+        }
       }
     }
-    unshown.forEach(candidate -> candidate.write(0, output));
-    return ByteSpan.of(output.array());
+    return new ChartSummary.Section(items, droppedCount + totalCount - shownCount, isIncomplete);
   }
 
-  /** Only the latent reserves are the same on every path, so the others do not expire the chart. */
-  private void writeExpiries(ByteBuffer output) {
+  /**
+   * Call it after {@link #selectItems}. Only the latent reserves are the same on every path, so the
+   * others do not expire the chart.
+   */
+  long computeExpiry() {
     long expiresAt = Long.MAX_VALUE;
     for (Candidate candidate : candidates) {
       expiresAt = Math.min(expiresAt, candidate.nextChange);
     }
-    long nextChange = expiresAt;
     for (Candidate reserve : reserves) {
       expiresAt = reserve.isLatent() ? Math.min(expiresAt, reserve.nextChange) : expiresAt;
-      nextChange = Math.min(nextChange, reserve.nextChange);
     }
-    output.putLong(expiresAt).putLong(nextChange);
+    return expiresAt;
+  }
+
+  /** Call it after {@link #selectItems}, whose result has the contents of the shown candidates. */
+  ByteSpan encodeSection(Consumer<Candidate> factEncoder) {
+    long expiresAt = computeExpiry();
+    long nextChange =
+        reserves.stream().mapToLong(reserve -> reserve.nextChange).reduce(expiresAt, Math::min);
+    var hidden = new ArrayList<Candidate>();
+    if (isExtensible()) {
+      hidden.addAll(unshownCandidates);
+      hidden.addAll(reserves);
+    }
+    hidden.forEach(factEncoder);
+    int count = shownCandidates.size() + hidden.size();
+    ByteBuffer head = ByteBuffer.allocate(HEADER_BYTES + count * Candidate.STORED_BYTES);
+    head.putLong(expiresAt).putLong(nextChange).putInt(count);
+    shownCandidates.forEach(candidate -> candidate.write(head));
+    hidden.forEach(candidate -> candidate.write(head));
+    int contentBytes =
+        hidden.stream().mapToInt(candidate -> candidate.getContent().countBytes()).sum();
+    var output = new WireWriter(head.capacity() + contentBytes);
+    output.appendBytes(ByteSpan.of(head.array()));
+    hidden.forEach(candidate -> candidate.getContent().write(output));
+    return output.toSpan();
   }
 
   /** Keeps the newest candidates of each series, sorts them by series, and selects the reserves. */

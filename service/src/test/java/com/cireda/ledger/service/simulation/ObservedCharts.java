@@ -15,6 +15,7 @@ import com.cireda.ledger.service.transaction.Transactions;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class ObservedCharts implements KeyValueReader, MemberCache {
   private final Map<Kind, List<Entry>> historyByKind = new EnumMap<>(Kind.class);
   private KeyValueReader store;
   private boolean hasPutChart;
+  private byte[] lastRow;
 
   static EncodedChart deriveChart(ScenarioLedger scenario, String memberId, long systemTime) {
     return new ObservedCharts().readChart(scenario, memberId, systemTime);
@@ -65,11 +67,14 @@ final class ObservedCharts implements KeyValueReader, MemberCache {
     hasPutChart = false;
     EncodedChart chart = charts.findChart(memberId, environment, systemTime);
     if (chart != null) {
-      pathCounts.add(hasPutChart ? Path.EXTENDED : Path.CACHED);
+      pathCounts.add(
+          hasPutChart || !Arrays.equals(chart.toRow(), lastRow) ? Path.EXTENDED : Path.CACHED);
+      lastRow = chart.toRow();
       return chart;
     }
     storeBytes = 0;
     chart = charts.deriveChart(memberId, environment, systemTime);
+    lastRow = chart.toRow();
     long wholeBytes =
         Row.countValueBytes(ChartHandle.open(store, memberId, systemTime).loadChart().toRows());
     pathCounts.add(
