@@ -13,7 +13,7 @@ A redelivery is often dropped, so three places add its labels:
 
 | Record | Where | Rule |
 |---|---|---|
-| A version | `AddedLabels`, after filing | The highest revision with the row's content gets a labelled copy. |
+| A version | `CompletedRecords`, after filing | The highest revision with the row's content gets a labelled copy. |
 | Its variants | `Recodings`, `DetailVariants` | A copy with further labels replaces the others, and unequal labels are joined. |
 | An HL7 visit, order or list item | `SentRows`, `Reducer` | The row gains the labels, and a reading has those of all rows of its record. |
 

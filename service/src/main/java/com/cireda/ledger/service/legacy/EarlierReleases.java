@@ -9,6 +9,7 @@ import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Filing;
 import com.cireda.ledger.model.FormerReading;
 import com.cireda.ledger.model.RevisionClock;
+import com.cireda.ledger.records.EarlierRows;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.service.records.RecordEntries;

@@ -4,6 +4,7 @@ import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.QuarantineItem;
 import com.cireda.ledger.model.SourceProgress;
+import com.cireda.ledger.records.EarlierRows;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.google.common.hash.Hashing;
@@ -95,10 +96,16 @@ public final class RecordConflicts {
     }
   }
 
+  /** The id is the same for what release 0.5.0 read from the input of {@code row}. */
   public static String formatItemId(Fact row) {
     return "record-"
         + Hashing.sha256()
-            .hashBytes(row.toBuilder().clearFiling().clearSecurityLabels().build().toByteArray());
+            .hashBytes(
+                EarlierRows.getEarlierRow(row).toBuilder()
+                    .clearFiling()
+                    .clearSecurityLabels()
+                    .build()
+                    .toByteArray());
   }
 
   /** {@code cause} continues the sentence that starts with the record id of {@code row}. */

@@ -4,6 +4,7 @@ import com.cireda.ledger.engine.timeline.FormerReadings;
 import com.cireda.ledger.model.Derivation;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.Derivations;
+import com.cireda.ledger.records.EarlierRows;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.transaction.Proposal;
 import java.util.List;
@@ -34,7 +35,9 @@ public final class UnorderedRows {
             : "was withdrawn, but nothing tells whether before or after its latest version, which stays effective. Send the withdrawal with a later time, or keep or withdraw the record";
     RecordConflicts.proposeItem(
         RecordConflicts.createDispute(
-                mapItemId.apply(RecordConflicts.formatItemId(reading)),
+                mapItemId.apply(
+                    RecordConflicts.formatItemId(
+                        createReading(EarlierRows.getEarlierRow(row), revision))),
                 row,
                 revisions.stream()
                     .filter(

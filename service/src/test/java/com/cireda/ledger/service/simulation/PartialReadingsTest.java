@@ -15,6 +15,8 @@ import com.cireda.ledger.service.query.ReadService;
 import com.cireda.ledger.service.records.RecordLimits;
 import com.cireda.ledger.service.records.UnorderedRows;
 import com.cireda.ledger.service.transaction.Principal;
+import com.cireda.ledger.service.transaction.Snapshot;
+import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.FactView;
 import com.google.common.hash.Hashing;
 import java.util.List;
@@ -264,6 +266,33 @@ class PartialReadingsTest {
           .map(fact -> fact.getRecordId() + " " + fact.getUnit())
           .containsExactlyInAnyOrder(
               "OBX/1//K/ mmol/L", "RXE/1 mmol/L", "OBX/2//K/ mmol/L", "OBX/2//K/ mg/dL");
+    }
+  }
+
+  @Test
+  void aFullerReadingOfADisputedVersionKeepsItsItem() {
+    Fact.Builder deletion =
+        createRow("OBX/1//K/ lab loinc:2823-3 1").setStatus(Fact.Status.RETRACTED).setRevision(10);
+    deletion.getFilingBuilder().getOrderBuilder().setSentAt(1);
+    deletion.getFilingBuilder().getInstanceBuilder().setRole(RecordInstance.Role.UPDATE);
+    Fact.Builder earlier = createRow("OBX/1//K/ lab loinc:2823-3 1 value=7").setUnit("258813002");
+    earlier.getFilingBuilder().getOrderBuilder().setSentAt(2);
+    earlier.getFilingBuilder().getInstanceBuilder().setRole(RecordInstance.Role.PROVISIONAL);
+    sendRows(deletion);
+    sendRows(earlier);
+    Fact.Builder row = earlier.clone().setUnit("mmol/L").addSecurityLabels("R");
+    row.getFilingBuilder().getEarlierReadingBuilder().setRow(earlier);
+
+    for (int importCount = 0; importCount < 2; importCount++) {
+      sendRows(row);
+
+      assertThat(listFacts())
+          .map(fact -> fact.getUnit() + fact.getSecurityLabelsList())
+          .containsExactly("mmol/L[R]");
+      Snapshot snapshot =
+          new Transactions(scenario.cluster.connectGateway(_ -> {}), null)
+              .beginRead(Principal.ROOT, OptionalLong.empty());
+      assertThat(IdentityLedger.listOpenItems(snapshot, "clinic")).hasSize(1);
     }
   }
 

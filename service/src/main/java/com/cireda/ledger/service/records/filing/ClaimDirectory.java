@@ -75,8 +75,8 @@ public final class ClaimDirectory {
     withdrawals.addAll(
         new ClaimMoves(snapshot, facts, entries, proposal).listWithdrawals(releases, zones));
     entries.proposeChanges();
-    return AddedLabels.completeFacts(
-        AddedLabels.selectLabelled(rows.stream().filter(Fact::hasFiling).toList()),
+    return CompletedRecords.completeFacts(
+        CompletedRecords.selectRows(rows),
         releases.replaceVariants(
             facts,
             Stream.concat(facts.stream().map(FactContents::removeFiling), withdrawals.stream())

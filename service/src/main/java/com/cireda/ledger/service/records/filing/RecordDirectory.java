@@ -74,7 +74,7 @@ public final class RecordDirectory {
     var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
     List<Fact> events = List.of();
     List<Fact> unqualified = List.of();
-    List<Fact> labelled = List.of();
+    List<Fact> completing = List.of();
     List<Fact> versions;
     if (hasFiling) {
       unqualified =
@@ -87,7 +87,7 @@ public final class RecordDirectory {
       versions = zoneChanges.alignRows(releases.withdrawUnqualified(versions, entries));
       versions =
           new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(versions);
-      labelled = AddedLabels.selectLabelled(versions);
+      completing = CompletedRecords.selectRows(versions);
       versions =
           new ArrayList<>(orderRows(snapshot, versions, entries, releases, zoneChanges, proposal));
       versions.addAll(OmittedComponents.listRetractions(versions, entries));
@@ -97,8 +97,8 @@ public final class RecordDirectory {
     }
     var result =
         new ArrayList<>(
-            AddedLabels.completeFacts(
-                labelled,
+            CompletedRecords.completeFacts(
+                completing,
                 trackVersions(snapshot, versions, entries, releases, proposal),
                 repeated ->
                     entries.readRevisions(

@@ -1,8 +1,7 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.records;
 
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Filing;
-import com.cireda.ledger.records.FactContents;
 
 /**
  * Compares stored facts with the row that release 0.5.0 read, which a reader sends if it differs.
@@ -15,9 +14,13 @@ public final class EarlierRows {
   }
 
   /**
-   * Returns the earlier row of {@code row}, with the ids and the namespace that it was filed under.
+   * Returns the earlier row of {@code row}, with its ids, revision and namespace, or else {@code
+   * row}.
    */
   public static Fact getEarlierRow(Fact row) {
+    if (!hasEarlierRow(row)) {
+      return row;
+    }
     Fact earlier = row.getFiling().getEarlierReading().getRow();
     Filing.Builder filing =
         row.getFiling().toBuilder().setInherits(earlier.getFiling().getInherits());
@@ -28,6 +31,9 @@ public final class EarlierRows {
         .setSourceId(row.getSourceId())
         .setPatientId(row.getPatientId())
         .setRecordId(row.getRecordId())
+        .setRevision(row.getRevision())
+        .setReissueRevision(row.getReissueRevision())
+        .setGroupPrefix(row.getGroupPrefix())
         .setFiling(filing)
         .build();
   }
