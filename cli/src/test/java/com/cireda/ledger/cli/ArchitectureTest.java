@@ -1,8 +1,6 @@
 package com.cireda.ledger.cli;
 
-import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -70,15 +68,9 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  /** The legacy package is exempt: it extends several services to the data of earlier releases. */
   @Test
   void packagesHaveNoCycles() {
-    slices()
-        .matching(ROOT + ".(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(resideInAPackage(ROOT + ".service.legacy"), alwaysTrue())
-        .check(CLASSES);
+    slices().matching(ROOT + ".(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

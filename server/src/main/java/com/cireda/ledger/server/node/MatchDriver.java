@@ -2,8 +2,8 @@ package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.scheduling.PreemptibleThreads;
-import com.cireda.ledger.service.legacy.IndexBuilder;
 import com.cireda.ledger.service.matching.Matcher;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.transaction.Cluster;
 import java.time.Duration;
 import java.util.concurrent.Executor;

@@ -58,10 +58,7 @@ import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.service.access.AccessService;
 import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.ingestion.RefusalReporter;
-import com.cireda.ledger.service.legacy.EarlierFindings;
-import com.cireda.ledger.service.legacy.EarlierLosses;
-import com.cireda.ledger.service.legacy.IndexBuilder;
-import com.cireda.ledger.service.legacy.UpgradeSteps;
+import com.cireda.ledger.service.migration.UpgradeSteps;
 import com.cireda.ledger.service.reviews.ActionSummarizer;
 import com.cireda.ledger.service.reviews.ReviewIndexer;
 import com.cireda.ledger.service.transaction.Cluster;
@@ -313,25 +310,13 @@ final class NodeServices implements NodeRuntime {
         "action-summaries",
         Duration.ofSeconds(5),
         () -> runOnOneMember(summarizer::summarizeRequestedMembers));
-    var indexBuilder = new IndexBuilder(cluster);
-    tasks.schedulePeriodicTask(
-        "list-indexes",
-        Duration.ofSeconds(1),
-        () -> runOnOneMember(indexBuilder::advanceListIndexes));
     tasks.schedulePeriodicTask(
         "matcher",
         MatchDriver.POLL_INTERVAL,
         new MatchDriver(cluster, budget, this::isDesignatedMember)::drainTasks);
-    var earlierLosses = new EarlierLosses(cluster);
-    tasks.schedulePeriodicTask(
-        "earlier-losses",
-        Duration.ofMillis(250),
-        () -> runOnOneMember(earlierLosses::flagNextMembers));
-    var earlierFindings = new EarlierFindings(cluster);
-    tasks.schedulePeriodicTask(
-        "earlier-findings",
-        Duration.ofMillis(250),
-        () -> runOnOneMember(earlierFindings::flagNextReviews));
+    for (UpgradeSteps.BackgroundStep step : UpgradeSteps.listBackgroundSteps(cluster)) {
+      tasks.schedulePeriodicTask(step.name(), step.interval(), () -> runOnOneMember(step.task()));
+    }
     tasks.schedulePeriodicTask(
         "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);

@@ -11,7 +11,7 @@ import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.SourcePatient;
-import com.cireda.ledger.service.legacy.UnversionedDeaths;
+import com.cireda.ledger.service.identity.legacy.UnversionedDeaths;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.google.common.collect.Streams;
 import java.util.HashMap;

@@ -7,7 +7,7 @@ import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.SourcePatient;
-import com.cireda.ledger.service.legacy.UnrecordedCorrections;
+import com.cireda.ledger.service.identity.legacy.UnrecordedCorrections;
 import com.cireda.ledger.service.transaction.Snapshot;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -16,7 +16,7 @@ import com.cireda.ledger.model.Identifier;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.QuarantineItem;
 import com.cireda.ledger.model.SourcePatient;
-import com.cireda.ledger.service.legacy.FirstReleaseMember;
+import com.cireda.ledger.service.identity.legacy.FirstReleaseMember;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.SourceZones;

@@ -10,7 +10,7 @@ import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.SourcePatient;
 import com.cireda.ledger.service.identity.Separations.Placement;
-import com.cireda.ledger.service.legacy.UnversionedDeaths;
+import com.cireda.ledger.service.identity.legacy.UnversionedDeaths;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterators;

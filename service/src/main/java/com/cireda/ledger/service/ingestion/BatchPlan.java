@@ -13,11 +13,11 @@ import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.SourceProgress;
 import com.cireda.ledger.service.identity.ItemReferences;
 import com.cireda.ledger.service.ingestion.IngestionService.Batch;
-import com.cireda.ledger.service.legacy.EarlierDirections;
-import com.cireda.ledger.service.legacy.EarlierLosses;
 import com.cireda.ledger.service.records.filing.ClaimDirectory;
 import com.cireda.ledger.service.records.filing.CorrectedRecords;
 import com.cireda.ledger.service.records.filing.RecordDirectory;
+import com.cireda.ledger.service.records.legacy.EarlierDirections;
+import com.cireda.ledger.service.records.legacy.EarlierItems;
 import com.cireda.ledger.service.records.splits.SeparatedRecords;
 import com.cireda.ledger.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.service.transaction.LedgerException;
@@ -206,7 +206,7 @@ final class BatchPlan {
         snapshot.catalog().getQuarantine().get(batch.sourceId(), id, snapshot.asOf());
     QuarantineItem first = stored != null ? stored : firstById.computeIfAbsent(id, _ -> item);
     return formatSubject(first).equals(formatSubject(item))
-            && (stored == null || !EarlierLosses.lacksAttribution(snapshot, stored, item))
+            && (stored == null || !EarlierItems.lacksAttribution(snapshot, stored, item))
         ? item
         : item.toBuilder()
             .setQuarantineId(Keys.computeDigest(id + '\n' + formatSubject(item)))

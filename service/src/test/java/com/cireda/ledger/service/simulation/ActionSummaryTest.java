@@ -23,7 +23,7 @@ import com.cireda.ledger.model.ReviewItems;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.ingestion.IngestionService;
-import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.reviews.ActionSummarizer;
 import com.cireda.ledger.service.sync.SyncService;
 import com.cireda.ledger.service.transaction.Cluster;

@@ -8,7 +8,7 @@ import com.cireda.ledger.engine.summary.ChartSection;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.ReviewResolution;
-import com.cireda.ledger.service.legacy.EarlierFindings;
+import com.cireda.ledger.service.migration.EarlierFindings;
 import com.cireda.ledger.service.reviews.ReviewIndexer;
 import com.cireda.ledger.service.simulation.VisitScenario.Device;
 import com.cireda.ledger.service.transaction.Cluster;

@@ -10,7 +10,7 @@ import com.cireda.ledger.model.QuarantineItem;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.ingestion.IngestionService;
-import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.paging.PageRequest;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;

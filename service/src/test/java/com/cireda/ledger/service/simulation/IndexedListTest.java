@@ -11,7 +11,7 @@ import com.cireda.ledger.model.AuditRecord;
 import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.model.ReviewItem;
 import com.cireda.ledger.service.api.Ledger;
-import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.paging.PageRequest;
 import com.cireda.ledger.service.paging.TimeRange;
 import com.cireda.ledger.service.query.AuditTrail;

@@ -9,7 +9,7 @@ import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.RecordInstance.Role;
 import com.cireda.ledger.model.Relation;
 import com.cireda.ledger.service.api.Ledger;
-import com.cireda.ledger.service.legacy.EarlierLosses;
+import com.cireda.ledger.service.migration.EarlierLosses;
 import com.cireda.ledger.service.sync.SyncService;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.service.api.Ledger;
-import com.cireda.ledger.service.legacy.EarlierLosses;
+import com.cireda.ledger.service.migration.EarlierLosses;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Snapshot;

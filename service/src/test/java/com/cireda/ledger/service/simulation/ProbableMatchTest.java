@@ -12,7 +12,7 @@ import com.cireda.ledger.model.IdentityChange;
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.service.identity.PatientService;
-import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.Advice;

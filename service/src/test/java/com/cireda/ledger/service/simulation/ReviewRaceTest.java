@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.model.Member;
 import com.cireda.ledger.service.api.Ledger;
-import com.cireda.ledger.service.legacy.IndexBuilder;
+import com.cireda.ledger.service.migration.IndexBuilder;
 import com.cireda.ledger.service.paging.PageRequest;
 import com.cireda.ledger.service.reviews.ReviewIndexer;
 import com.cireda.ledger.service.transaction.Cluster;

@@ -21,7 +21,7 @@ import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.identity.IdentityService;
 import com.cireda.ledger.service.identity.PatientService;
 import com.cireda.ledger.service.ingestion.IngestionService;
-import com.cireda.ledger.service.legacy.EarlierSplits;
+import com.cireda.ledger.service.migration.EarlierSplits;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.service.transaction.Principal;

@@ -17,8 +17,7 @@ import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.service.api.Ledger;
 import com.cireda.ledger.service.ingestion.RefusalReporter;
-import com.cireda.ledger.service.legacy.EarlierLosses;
-import com.cireda.ledger.service.legacy.UpgradeSteps;
+import com.cireda.ledger.service.migration.UpgradeSteps;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
@@ -141,14 +140,7 @@ public final class NodeRoutes {
       }
       warnings.addAll(RefusalReporter.listWarnings(runtime.getCluster().getCatalog()));
       Snapshot snapshot = new Transactions(runtime.getCluster(), null).getLocalSnapshot();
-      if (UpgradeSteps.hasPendingChecks(snapshot)) {
-        warnings.add(
-            "the upgrade's check of earlier links, deaths and findings is unfinished, so the quarantine lists are incomplete");
-      }
-      if (EarlierLosses.isScanPending(snapshot)) {
-        warnings.add(
-            "the scan for earlier releases' losses is unfinished, so the quarantine lists lack those of members who have had no advice since the upgrade");
-      }
+      warnings.addAll(UpgradeSteps.listWarnings(snapshot));
     }
     return warnings;
   }

@@ -3,7 +3,6 @@ package com.cireda.ledger.service.records.events;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RecordEvent;
-import com.cireda.ledger.service.legacy.RecordSeeds;
 import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.RecordLimits;

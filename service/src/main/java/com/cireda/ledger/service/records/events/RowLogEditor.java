@@ -12,7 +12,6 @@ import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.Reading;
 import com.cireda.ledger.records.SentRows;
 import com.cireda.ledger.records.StoredReadings;
-import com.cireda.ledger.service.legacy.RecordSeeds;
 import com.cireda.ledger.service.records.PatientConflicts;
 import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;

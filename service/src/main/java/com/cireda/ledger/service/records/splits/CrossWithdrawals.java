@@ -8,7 +8,7 @@ import com.cireda.ledger.model.Derivation;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.identity.MergedIds;
-import com.cireda.ledger.service.legacy.UnattributedWithdrawals;
+import com.cireda.ledger.service.records.legacy.UnattributedWithdrawals;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.records.versions;
 
 import com.cireda.ledger.model.Derivation;
 import com.cireda.ledger.model.Fact;
@@ -9,7 +9,8 @@ import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.versions.InstanceMatcher;
 import com.cireda.ledger.service.records.PatientConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
-import com.cireda.ledger.service.records.versions.InstanceDirectory;
+import com.cireda.ledger.service.records.legacy.EarlierReleases;
+import com.cireda.ledger.service.records.legacy.ReusedNumbers;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.SourceZones;
 import java.util.Comparator;
@@ -38,13 +39,13 @@ public final class OverwrittenResults {
   private final EarlierReleases releases;
   private final InstanceDirectory instances;
 
-  OverwrittenResults(Snapshot snapshot, String sourceId, RecordEntries entries) {
+  public OverwrittenResults(Snapshot snapshot, String sourceId, RecordEntries entries) {
     this.entries = entries;
     releases = new EarlierReleases(snapshot, sourceId, new SourceZones(snapshot, sourceId));
     instances = new InstanceDirectory(snapshot, entries, releases);
   }
 
-  static boolean isResult(Fact stored) {
+  public static boolean isResult(Fact stored) {
     return RESULT_ID.matcher(stored.getRecordId()).matches();
   }
 
@@ -92,7 +93,8 @@ public final class OverwrittenResults {
    * Whether {@code draw} is one of a standing order's results, of which the source has changed
    * none, so that no steward need confirm it.
    */
-  static boolean isStandingResult(Fact draw, List<Fact> replacedDraws, List<Fact> revisions) {
+  public static boolean isStandingResult(
+      Fact draw, List<Fact> replacedDraws, List<Fact> revisions) {
     return replacedDraws.size() > 1
         && revisions.stream()
             .allMatch(other ->
@@ -151,7 +153,7 @@ public final class OverwrittenResults {
    * Returns the restored copy of {@code lost}, or nothing if its separate record has a revision,
    * from an earlier scan or from the source.
    */
-  Optional<Fact> restoreResult(Fact lost, Fact cause) {
+  public Optional<Fact> restoreResult(Fact lost, Fact cause) {
     String baseId = SUFFIX.matcher(lost.getRecordId()).replaceFirst("");
     entries.loadEntries(List.of(baseId));
     Fact.Builder row = lost.toBuilder().setGroupPrefix(findGroupPrefix(baseId));

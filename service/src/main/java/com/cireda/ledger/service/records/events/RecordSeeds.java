@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.records.events;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Environments;
@@ -21,7 +21,7 @@ import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.records.SentRows;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.RecordLimits;
-import com.cireda.ledger.service.records.events.RowLogId;
+import com.cireda.ledger.service.records.legacy.EncodedEvents;
 import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.SourceZones;
 import com.google.common.collect.Streams;

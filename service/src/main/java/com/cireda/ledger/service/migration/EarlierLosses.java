@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.migration;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.patient.LifeDates;
@@ -14,6 +14,7 @@ import com.cireda.ledger.service.records.RecordConflicts;
 import com.cireda.ledger.service.records.RecordEntries;
 import com.cireda.ledger.service.records.claims.MergedClaims;
 import com.cireda.ledger.service.records.splits.RestoredRecord;
+import com.cireda.ledger.service.records.versions.OverwrittenResults;
 import com.cireda.ledger.service.transaction.ChartRepair;
 import com.cireda.ledger.service.transaction.Cluster;
 import com.cireda.ledger.service.transaction.Principal;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -131,20 +131,6 @@ public final class EarlierLosses implements ChartRepair {
         .get(Math.min(upgradeTime - 1, snapshot.asOf()))
         .sources()
         .isEmpty();
-  }
-
-  /**
-   * Whether {@code stored} is an open item of a release before 0.3.0 that lacks a patient or type
-   * of {@code repeated}, which then needs an item of its own to flag them.
-   */
-  public static boolean lacksAttribution(
-      Snapshot snapshot, QuarantineItem stored, QuarantineItem repeated) {
-    return stored.getResolution().isEmpty()
-        && stored.getSystemTime()
-            < snapshot.catalog().getEnvironments().findStartTime(EngineFeature.RELEASE_0_3_WRITES)
-        && !(Set.copyOf(stored.getPatientIdsList()).containsAll(repeated.getPatientIdsList())
-            && (stored.getTypesCount() == 0
-                || stored.getTypesList().containsAll(repeated.getTypesList())));
   }
 
   /** Returns whether no member remains. */

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.migration;
 
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.Derivation;
@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param cause continues the sentence that starts with the record's id; empty if the loss is
  *     certain, and its restoration needs no item
  * @param isSeparateResult whether {@code fact} is another result than {@code latest}, and so is
- *     restored as one of the {@link OverwrittenResults}
+ *     restored as one of the {@code OverwrittenResults}
  */
 record SuspectedLoss(Fact fact, Fact latest, String cause, boolean isSeparateResult) {
   SuspectedLoss(Fact fact, Fact latest, String cause) {

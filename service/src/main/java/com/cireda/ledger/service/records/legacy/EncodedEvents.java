@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.records.legacy;
 
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Filing;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EncodedEvents {
   /** Was added to the revision of a change, and counted down from for a list item. */
-  static final long TIER = 2_000_000_000_000L;
+  public static final long TIER = 2_000_000_000_000L;
 
   private static final Pattern LIST_ID = Pattern.compile("(allergy|condition|procedure)/.*");
 
@@ -100,7 +100,7 @@ public final class EncodedEvents {
   }
 
   /** Returns the recorded time, in seconds since the epoch, of a row with {@code revision}. */
-  static long decodeSecond(long revision) {
+  public static long decodeSecond(long revision) {
     return TIER / 2 < revision && revision < TIER
         ? TIER - 1 - revision
         : revision % TIER / SourceZones.REVISIONS_PER_SECOND;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.migration;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.timeline.RecordHistory;
@@ -8,6 +8,8 @@ import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.records.RecordEntries;
+import com.cireda.ledger.service.records.legacy.ReusedNumbers;
+import com.cireda.ledger.service.records.versions.OverwrittenResults;
 import com.cireda.ledger.service.transaction.Proposal;
 import com.cireda.ledger.service.transaction.Snapshot;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.records.claims;
 
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.timeline.RecordKey;
@@ -9,7 +9,7 @@ import com.cireda.ledger.model.RecordHolders.Holder;
 import com.cireda.ledger.records.FactContents;
 import com.cireda.ledger.service.identity.UnlinkedPatients;
 import com.cireda.ledger.service.records.RecordEntries;
-import com.cireda.ledger.service.records.claims.ClaimMoves;
+import com.cireda.ledger.service.records.legacy.EarlierReleases;
 import com.cireda.ledger.service.transaction.LedgerException;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.transaction.Proposal;

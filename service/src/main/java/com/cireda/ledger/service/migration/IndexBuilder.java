@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.migration;
 
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.ReviewIndex;

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.migration;
 
 import static com.google.common.base.Preconditions.checkState;
 

@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.identity.legacy;
 
 import com.cireda.ledger.engine.catalog.Directory;
 import com.cireda.ledger.engine.patient.IdentityEvent;

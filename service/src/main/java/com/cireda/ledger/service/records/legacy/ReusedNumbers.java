@@ -1,4 +1,4 @@
-package com.cireda.ledger.service.legacy;
+package com.cireda.ledger.service.records.legacy;
 
 import static com.cireda.ledger.records.versions.InstanceMatcher.select;
 
@@ -32,7 +32,7 @@ public record ReusedNumbers(
     boolean isRecurring,
     BiPredicate<RecordInstance, Fact> hasSameMember) {
   /** No digest starts with this letter. */
-  static final String SUFFIX_MARK = "~r";
+  public static final String SUFFIX_MARK = "~r";
 
   private static final Pattern SEPARATED_SUFFIX = Pattern.compile(SUFFIX_MARK + "\\d+$");
 
@@ -40,9 +40,9 @@ public record ReusedNumbers(
   // TIER
   // for the status, four for each second, and a rank that is 0 for a first report.
   private static final Pattern RECORD_ID = Pattern.compile("(^|\\^)(OBX|RXE|PV1)/");
-  static final Pattern RESOURCE_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
-  static final long TIER = 2_000_000_000_000L;
-  static final int RANK_COUNT = 4;
+  public static final Pattern RESOURCE_ID = Pattern.compile("[A-Z][a-z][A-Za-z]+/.+");
+  public static final long TIER = 2_000_000_000_000L;
+  public static final int RANK_COUNT = 4;
 
   /** Whether an earlier release stored a version of {@code recordId} under another record's id. */
   public static boolean isSeparated(String recordId) {
@@ -157,7 +157,7 @@ public record ReusedNumbers(
    * Finds the withdrawals that the source sent, which unlike derived ones have a revision of their
    * own.
    */
-  static Set<RecordKey> findWrongPatients(List<Fact> history) {
+  public static Set<RecordKey> findWrongPatients(List<Fact> history) {
     Set<Long> sentRevisions =
         history.stream()
             .filter(stored -> stored.getStatus() != Fact.Status.REASSIGNED)
