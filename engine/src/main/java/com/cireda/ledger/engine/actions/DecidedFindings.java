@@ -37,6 +37,10 @@ record DecidedFindings(
     return fact.getStatus() != Fact.Status.ACTIVE;
   }
 
+  boolean hasRetraction() {
+    return Iterables.any(Iterables.concat(factsByIndex.values()), DecidedFindings::isRetraction);
+  }
+
   ChartBlock toBlock() {
     return ChartBlock.newBuilder().addAllFacts(Iterables.concat(factsByIndex.values())).build();
   }
@@ -54,7 +58,7 @@ record DecidedFindings(
 
   /** Lists the decisions that have been applied although a later action retracts their support. */
   List<DecidedAction> listUnderminedDecisions(FlatMemberSync sync, EvaluationRows rows) {
-    if (!Iterables.any(Iterables.concat(factsByIndex.values()), DecidedFindings::isRetraction)) {
+    if (!hasRetraction()) {
       return List.of();
     }
     var undermined = new ArrayList<Verdict>();

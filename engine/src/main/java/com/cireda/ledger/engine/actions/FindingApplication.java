@@ -94,19 +94,25 @@ abstract sealed class FindingApplication
    */
   abstract FlatState applyInOrder(DecidedFindings findings, MemberStore.Head head, RuleChart chart);
 
-  /** {@code stored}, the state of the member's latest event, may be modified. */
-  Result applyActions(FlatState stored, boolean mayBeOutdated) {
+  /**
+   * @param stored the state of the member's latest event, which may be modified
+   * @param earlier the findings, if the apply loop has decided them on that state
+   */
+  Result applyActions(FlatState stored, boolean mayBeOutdated, @Nullable BlindFindings earlier) {
     FlatState state =
         mayBeOutdated ? FlatState.of(evaluator.refreshState(memberId, context)) : stored;
     Evaluation evaluation = state.parseEvaluation();
     Revalidation revalidation = createRevalidation(state);
-    DecidedFindings findings =
-        FindingRecorder.decideWithoutChart(
-            authors, context, deviceId, sync, revalidation, evaluation);
-    if (findings == null) {
+    BlindFindings blind =
+        earlier != null
+            ? earlier
+            : FindingRecorder.decideWithoutChart(
+                authors, context, deviceId, sync, revalidation, evaluation);
+    if (blind == null) {
       return applyWithTimeline(readHead(state), revalidation);
     }
-    HolderFacts group = findings.encodeFacts(memberId, context.environment());
+    DecidedFindings findings = blind.decided();
+    HolderFacts group = blind.group();
     boolean isWhole = appendFindings(group, findings);
     if (isWhole && !Triggers.needsEvaluation(group, evaluation, context.systemTime())) {
       return new Result(state, revalidation.decideAll(sync.citations()));

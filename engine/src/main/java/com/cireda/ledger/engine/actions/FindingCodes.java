@@ -7,6 +7,7 @@ import com.cireda.ledger.engine.terminology.Vocabulary;
 import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.FactOrBuilder;
 import com.google.common.base.Suppliers;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,10 +36,11 @@ public final class FindingCodes {
 
   /** Leaves {@code finding} unchanged if its code has several meanings in the chart, or none. */
   public Fact.Builder addCodeSource(Fact.Builder finding) {
+    if (!environment.isEnabled(EngineFeature.FINDING_CODE_SOURCES) || !isDrugOrAllergy(finding)) {
+      return finding;
+    }
     Fact fact = finding.build();
-    if (!environment.isEnabled(EngineFeature.FINDING_CODE_SOURCES)
-        || !isDrugOrAllergy(fact)
-        || !fact.getOrigin().getCodeSourceId().isEmpty()
+    if (!fact.getOrigin().getCodeSourceId().isEmpty()
         || !(environment.rules().listIngredients(fact).isEmpty()
             || fact.getQualifiersList().contains("mixture"))) {
       return finding;
@@ -78,7 +80,7 @@ public final class FindingCodes {
     return usages;
   }
 
-  private static boolean isDrugOrAllergy(Fact fact) {
+  private static boolean isDrugOrAllergy(FactOrBuilder fact) {
     return switch (fact.getType()) {
       case MEDICATION_ORDER, MEDICATION_DISPENSE, MEDICATION_STATEMENT, ALLERGY -> true;
       default -> false;

@@ -76,10 +76,10 @@ final class FindingRecorder {
   }
 
   /**
-   * Decides the findings from the member's state alone, so each fact is a new record. Returns null
-   * if that needs the chart or the profile.
+   * Decides the findings from the member's state alone. Returns null if that needs the chart or the
+   * profile.
    */
-  static @Nullable DecidedFindings decideWithoutChart(
+  static @Nullable BlindFindings decideWithoutChart(
       DeviceAuthors authors,
       ApplyContext context,
       String deviceId,
@@ -94,7 +94,10 @@ final class FindingRecorder {
     }
     var recorder = new FindingRecorder(authors, context, deviceId, sync, List.of());
     DecidedFindings findings = recorder.decideFindings(revalidation, 0, false);
-    return recorder.hasNeededChart ? null : findings;
+    return recorder.hasNeededChart
+        ? null
+        : new BlindFindings(
+            findings, findings.encodeFacts(recorder.memberId, context.environment()));
   }
 
   /**

@@ -103,7 +103,11 @@ final class StepwiseFindingApplication extends FindingApplication {
     for (int index : laterIndexes) {
       changes = applyDecision(findings, index, changes, chart);
     }
-    if (findings.factsByIndex().isEmpty()) {
+    boolean isWritten =
+        context.environment().isEnabled(EngineFeature.BLIND_FINDINGS)
+            && !changes.hasFindings()
+            && !findings.hasRetraction();
+    if (isWritten || findings.factsByIndex().isEmpty()) {
       return changes.getState();
     }
     raiseUnderminedDecisions(findings);

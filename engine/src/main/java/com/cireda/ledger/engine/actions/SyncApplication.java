@@ -87,6 +87,7 @@ public final class SyncApplication {
   private final Evaluator evaluator;
   private final Catalog catalog;
   private final ApplyContext context;
+  private final SyncSlice slice;
   private final List<FlatMemberSync> memberSyncs;
   private final ByteSpan deviceId;
   private final @Nullable DeviceSyncRecorder recorder;
@@ -106,6 +107,7 @@ public final class SyncApplication {
     this.evaluator = evaluator;
     this.catalog = catalog;
     this.context = context;
+    this.slice = slice;
     memberSyncs = slice.memberSyncs;
     deviceId = slice.deviceId;
     renewal = new Renewal(store, slice, context);
@@ -157,7 +159,7 @@ public final class SyncApplication {
     }
     String device = deviceId.decodeText();
     Evaluation evaluation = state.parseEvaluation();
-    DecidedFindings findings =
+    BlindFindings findings =
         FindingRecorder.decideWithoutChart(
             DeviceAuthors.of(catalog, device, context.systemTime()),
             context,
@@ -165,11 +167,11 @@ public final class SyncApplication {
             sync,
             createRevalidation(sync, head, state, false),
             evaluation);
-    if (findings == null) {
+    if (findings == null || needsRead) {
       return null;
     }
-    HolderFacts group =
-        findings.encodeFacts(Keys.decodeId(sync.memberKey()), context.environment());
+    slice.decidedFindings.put(sync, findings);
+    HolderFacts group = findings.group();
     return Triggers.needsEvaluation(group, evaluation, context.systemTime())
             || evaluator.getCharts().isAppendChecked(group, context.systemTime())
         ? null
@@ -214,7 +216,8 @@ public final class SyncApplication {
               ? new StepwiseFindingApplication(store, evaluator, catalog, context, device, sync)
               : new LegacyFindingApplication(store, evaluator, catalog, context, device, sync);
       long previousDecisionTime = state.findLastDecisionTime();
-      FindingApplication.Result result = application.applyActions(state, mayBeOutdated(head));
+      FindingApplication.Result result =
+          application.applyActions(state, mayBeOutdated(head), slice.decidedFindings.remove(sync));
       return recordOutcome(
           createOutcome(sync, head, result.state(), result.verdicts(), previousDecisionTime));
     }

@@ -8,6 +8,7 @@ import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.model.Slice;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 
 /** The sync in a serialized {@link Slice}. */
@@ -18,6 +19,9 @@ public final class SyncSlice {
   public boolean reportsChartChanges;
   long renewableUntil;
   private boolean hasOtherFields;
+
+  /** What the apply loop has decided before it left the slice to a worker. */
+  final IdentityHashMap<FlatMemberSync, BlindFindings> decidedFindings = new IdentityHashMap<>(0);
 
   public SyncSlice(byte[] slice) {
     for (var fields = new WireReader(ByteSpan.of(slice)); fields.nextField(); ) {

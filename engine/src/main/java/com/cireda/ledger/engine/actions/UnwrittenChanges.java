@@ -51,6 +51,8 @@ final class UnwrittenChanges {
   /** By rule id, the last preview of a citable version. */
   private final Map<String, RuleEvaluation> previews = new HashMap<>();
 
+  private boolean hasFindings;
+
   /** Takes over {@code citableRuleIds}. */
   UnwrittenChanges(
       MemberStore.Head written,
@@ -85,12 +87,17 @@ final class UnwrittenChanges {
     return confirmers;
   }
 
+  boolean hasFindings() {
+    return hasFindings;
+  }
+
   boolean isReopened(String ruleId) {
     return reopenedRuleIds.contains(ruleId);
   }
 
   /** See {@link MemberEvaluation#addFindings}. */
   boolean addFindings(ChartBlock block, long setBits) {
+    hasFindings = true;
     return evaluation.addFindings(block, setBits);
   }
 

@@ -21,7 +21,7 @@ public final class SliceOutline {
   private final ByteBuffer data;
   private volatile byte @Nullable [] bytes;
 
-  // For the thread that adds slices.
+  // For the thread that adds slices. A worker reads the sync after that thread has queued it.
   private @Nullable SyncSlice sync;
   private int[] idHashes = new int[0];
   private int idCount;

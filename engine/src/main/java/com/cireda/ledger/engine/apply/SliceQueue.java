@@ -188,6 +188,13 @@ public final class SliceQueue {
       if (decidedCount++ == MAX_SLICES_PER_RUN || position.index() > lastIndex) {
         break;
       }
+      SyncSlice sync = next.task().outline().findSync();
+      if (sync != null) {
+        ReplicaHost.Transaction writes = host.beginTransaction();
+        finishSlice(
+            next, partition.applySyncSlice(catalog, position.systemTime(), sync, writes), writes);
+        continue;
+      }
       Slice slice = Messages.parseAliased(Slice.parser(), next.task().outline().getBytes());
       List<Read> imports = Partition.listImports(catalog, position.systemTime(), slice);
       if (!imports.isEmpty()) {
@@ -232,6 +239,10 @@ public final class SliceQueue {
     List<byte[]> syncRows =
         partition.applySlice(
             catalog, queued.task().position().systemTime(), slice, importedRows, writes);
+    finishSlice(queued, syncRows, writes);
+  }
+
+  private void finishSlice(Queued queued, List<byte[]> syncRows, ReplicaHost.Transaction writes) {
     if (!syncRows.isEmpty()) {
       host.publishSyncRows(queued.task(), syncRows);
       host.flushSyncRows();

@@ -9,16 +9,14 @@ import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.FindingOrigin;
 import com.cireda.ledger.model.RecommendationVersion;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Sets;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a version shows its clinician nothing that an earlier one did not. */
@@ -27,9 +25,8 @@ public final class Confirmations {
 
   public static boolean hasSameContent(RecommendationVersion first, RecommendationVersion second) {
     return hasSameConclusion(first, second)
-        && Set.copyOf(first.getSupportingList()).equals(Set.copyOf(second.getSupportingList()))
-        && Set.copyOf(first.getContradictingList())
-            .equals(Set.copyOf(second.getContradictingList()));
+        && EvidenceSet.haveSameFacts(first.getSupportingList(), second.getSupportingList())
+        && EvidenceSet.haveSameFacts(first.getContradictingList(), second.getContradictingList());
   }
 
   /**
@@ -38,18 +35,23 @@ public final class Confirmations {
    */
   public static @Nullable String findConfirmer(
       RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+    if (!hasSameConclusion(earlier, later)) {
+      return null;
+    }
     Set<Fact> cited = collectEvidence(earlier);
-    Set<Fact> added = Sets.difference(collectEvidence(later), cited);
-    Set<String> authorIds =
-        added.stream()
-            .filter(fact -> fact.getSourceId().equals(Findings.SOURCE_ID))
-            .map(Fact::getAuthor)
-            .collect(Collectors.toSet());
-    return authorIds.size() == 1
-            && hasSameConclusion(earlier, later)
-            && added.stream().allMatch(fact -> affirmsAny(fact, cited, rules))
-        ? Iterables.getOnlyElement(authorIds)
-        : null;
+    var authorIds = new HashSet<String>();
+    for (Fact fact : Iterables.concat(later.getSupportingList(), later.getContradictingList())) {
+      if (cited.contains(fact)) {
+        continue;
+      }
+      if (!affirmsAny(fact, cited, rules)) {
+        return null;
+      }
+      if (fact.getSourceId().equals(Findings.SOURCE_ID)) {
+        authorIds.add(fact.getAuthor());
+      }
+    }
+    return authorIds.size() == 1 ? Iterables.getOnlyElement(authorIds) : null;
   }
 
   /**
@@ -90,7 +92,10 @@ public final class Confirmations {
       Predicate<Fact> isReversible,
       RuleBundle rules,
       BiPredicate<Fact, Fact> isAnswered) {
-    Set<Fact> known = Set.copyOf(listAffirmations.apply(earlier));
+    if (earlier.getContradictingList().stream().noneMatch(isReversible)) {
+      return false;
+    }
+    Set<Fact> known = new EvidenceSet(listAffirmations.apply(earlier));
     for (Fact added :
         Iterables.filter(listAffirmations.apply(later), fact -> !known.contains(fact))) {
       List<Fact> affirmations =
@@ -179,7 +184,7 @@ public final class Confirmations {
   }
 
   private static Set<Fact> collectEvidence(RecommendationVersion version) {
-    return ImmutableSet.copyOf(
+    return new EvidenceSet(
         Iterables.concat(version.getSupportingList(), version.getContradictingList()));
   }
 
@@ -205,8 +210,10 @@ public final class Confirmations {
     if (!isSameKind) {
       return false;
     }
-    Set<Integer> ingredients = Set.copyOf(rules.listIngredients(first));
-    return ingredients.equals(Set.copyOf(rules.listIngredients(second)))
+    List<Integer> ingredients = rules.listIngredients(first);
+    List<Integer> otherIngredients = rules.listIngredients(second);
+    return ingredients.containsAll(otherIngredients)
+        && otherIngredients.containsAll(ingredients)
         && (!ingredients.isEmpty()
             || (first.getSystem().equals(second.getSystem())
                 && first.getCode().equals(second.getCode())

@@ -20,7 +20,6 @@ import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Source;
 import com.cireda.ledger.model.UnknownRecords;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -370,6 +369,6 @@ public final class RuleEvaluation {
     return stored.equals(current)
         || (environment.isEnabled(EngineFeature.UNORDERED_EVIDENCE)
             && stored.size() == current.size()
-            && new HashSet<>(stored).equals(new HashSet<>(current)));
+            && EvidenceSet.haveSameFacts(stored, current));
   }
 }

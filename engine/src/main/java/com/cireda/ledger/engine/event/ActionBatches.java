@@ -15,6 +15,7 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -117,7 +118,13 @@ public final class ActionBatches {
   /** Calls {@code selector} once per action, in sequence order, with the index of its citation. */
   private static List<DecidedAction> unpackSelected(
       String memberId, MemberEventOrBuilder event, IntPredicate selector) {
-    var input = new WireReader(ByteSpan.of(event.getActions().getPacked().toByteArray()));
+    ByteSpan packed = ByteSpan.of(event.getActions().getPacked().toByteArray());
+    return unpackSelected(memberId, packed, event::getVerdicts, selector);
+  }
+
+  static List<DecidedAction> unpackSelected(
+      String memberId, ByteSpan packed, IntFunction<Verdict> verdictFinder, IntPredicate selector) {
+    var input = new WireReader(packed);
     var codec = new CitationCodec();
     var citedIds = new Action[(int) input.readVarint()];
     Arrays.setAll(citedIds, _ -> codec.readCitedIds(memberId, input));
@@ -141,7 +148,7 @@ public final class ActionBatches {
       actions.add(
           DecidedAction.newBuilder()
               .setAction(action.setSequence(sequence))
-              .setVerdict(event.getVerdicts(citationIndex))
+              .setVerdict(verdictFinder.apply(citationIndex))
               .build());
     }
     return actions;

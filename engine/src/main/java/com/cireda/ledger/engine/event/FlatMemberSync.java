@@ -3,7 +3,6 @@ package com.cireda.ledger.engine.event;
 import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.WireReader;
-import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.ActionBatch;
 import com.cireda.ledger.model.DecidedAction;
@@ -90,11 +89,13 @@ public record FlatMemberSync(
 
   /** As {@link #unpackActions}, for the valid findings and retractions. */
   public List<DecidedAction> unpackFindings(List<Verdict> verdicts) {
-    return unpackActions(verdicts).stream()
-        .filter(decided ->
-            Findings.isFinding(decided.getAction())
-                && decided.getAction().getInvalidCause().isEmpty())
-        .toList();
+    return packedActions.getLength() == 0
+        ? List.of()
+        : ActionBatches.unpackSelected(
+            Keys.decodeId(memberKey),
+            packedActions,
+            verdicts::get,
+            index -> citations.get(index).isFinding());
   }
 
   /** Returns the highest sequence of the own and referred findings, of which there must be one. */

@@ -188,6 +188,20 @@ public final class Partition {
     return syncRows;
   }
 
+  /**
+   * As {@link #applySlice}, for a slice of only a sync, which {@link #tryApplySync} may have seen.
+   */
+  public List<byte[]> applySyncSlice(
+      Catalog catalog, long systemTime, SyncSlice slice, KeyValueWriter transaction) {
+    var writer = new RecentRowLoader(reader, transaction, store.getHeads(), recentRows);
+    ApplyContext context = createContext(catalog, systemTime, writer);
+    List<byte[]> syncRows = applySync(catalog, slice, context);
+    charts.writeRefusalCounts(context);
+    context.reviews().writeReviews(systemTime, catalog, context.writer());
+    writer.loadReplacedVersions(context);
+    return syncRows;
+  }
+
   private List<byte[]> applySync(Catalog catalog, SyncSlice slice, ApplyContext context) {
     return new SyncApplication(store, evaluator, catalog, context, slice).applyWithReads();
   }

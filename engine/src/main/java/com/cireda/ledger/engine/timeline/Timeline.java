@@ -187,13 +187,18 @@ public final class Timeline {
   }
 
   private Fact stampFact(Fact stored, long blockTime) {
+    factCount++;
+    // A finding, and a fact that moved here from another chart, carry their first arrival.
+    boolean isStamped = stored.getSystemTime() != 0;
+    boolean isInterned = records.size() > MAX_UNINTERNED_RECORD_COUNT;
+    if (isStamped && !isInterned) {
+      return stored;
+    }
     Fact.Builder fact = stored.toBuilder();
-    // A fact that moved here from another chart carries its first arrival.
-    if (stored.getSystemTime() == 0) {
+    if (!isStamped) {
       fact.setSystemTime(blockTime);
     }
-    factCount++;
-    if (records.size() > MAX_UNINTERNED_RECORD_COUNT) {
+    if (isInterned) {
       fact.setSourceId(internText(stored.getSourceId()))
           .setPatientId(internText(stored.getPatientId()))
           .setSystem(internText(stored.getSystem()))
