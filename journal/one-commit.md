@@ -20,7 +20,8 @@ that expires within a minute would then have been issued at every sync. The slic
 behind, because a gateway's catalog has the time of its last entry and not the present one. A deferral's end is in the state, so the partition tests it exactly.
 
 The stored time of a chart's last change is equal on all replicas, but can fall with a compaction. The cache therefore holds only an upper bound. A bound at or before the issue proves
-the renewal on the apply loop. Any other sends the slice to a worker, which reads the tail, so the cache cannot change an outcome.
+the renewal on the apply loop. At first, any other sent the slice to a worker, which reads the tail. In a storm beside a backfill nearly every member has a new row, and only 19% of the slices were then decided on the apply loop.
+The time of an append that compacted nothing is exact until the next append, so it now proves the change too. Only a doubt still needs the read, and the cache cannot change an outcome.
 
 ## What it costs
 

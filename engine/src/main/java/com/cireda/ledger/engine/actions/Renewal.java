@@ -69,10 +69,13 @@ final class Renewal {
     return context.environment().isEnabled(EngineFeature.RENEWAL_WITHOUT_CHART);
   }
 
-  /** The cached time is only an upper bound, and differs between replicas. */
+  /** Replicas differ in what they have cached, so only the stored chart may decide a doubt. */
   private Outcome checkChart(FlatMemberSync sync, long issuedAt, boolean mayRead) {
     if (store.getHeads().findLastAppendTime(sync.memberKey()) <= issuedAt) {
       return Outcome.CURRENT;
+    }
+    if (store.getHeads().hasBlockAfter(sync.memberKey(), issuedAt)) {
+      return Outcome.CHANGED;
     }
     if (!mayRead) {
       return Outcome.NEEDS_READ;

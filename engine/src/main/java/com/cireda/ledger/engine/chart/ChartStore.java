@@ -43,8 +43,11 @@ public final class ChartStore {
   /** Sees every append. */
   @FunctionalInterface
   public interface AppendListener {
-    /** With {@code isEvaluated}, the entry itself evaluates the holder if that is needed. */
-    void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context);
+    /**
+     * @param isEvaluated whether the entry itself evaluates the holder if that is needed
+     * @param isBlind whether the block was stored as it is; a compaction may have dropped another
+     */
+    void recordFacts(HolderFacts group, boolean isEvaluated, boolean isBlind, WriteContext context);
   }
 
   private final int partition;
@@ -120,7 +123,8 @@ public final class ChartStore {
     }
     byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
     List<Fact> refused = List.of();
-    if (isAppendChecked(group, context.systemTime())) {
+    boolean isChecked = isAppendChecked(group, context.systemTime());
+    if (isChecked) {
       refused =
           chartWriter.appendMoved(
               group.getHolder(), context.systemTime(), suffix, context.writer());
@@ -130,6 +134,7 @@ public final class ChartStore {
     appendListener.recordFacts(
         refused.isEmpty() ? group : group.toBuilder().setSetBits(SetBits.ALL).build(),
         true,
+        !isChecked,
         context);
     return refused;
   }
@@ -266,7 +271,10 @@ public final class ChartStore {
             RoutedFacts.encodeChartSuffix(group, context.systemTime()));
     if (notifiesListener) {
       appendListener.recordFacts(
-          group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(), false, context);
+          group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
+          false,
+          true,
+          context);
     }
   }
 
@@ -275,6 +283,7 @@ public final class ChartStore {
     String holder = group.getHolder();
     byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
     var appended = ChartWriter.Appended.WHOLE;
+    boolean isBlind = false;
     if (!context.environment().isEnabled(EngineFeature.SEGMENTED_CHARTS)) {
       context.writer().append(Table.LEGACY_CHARTS, Keys.encode(holder), suffix);
     } else if (isMoved) {
@@ -283,6 +292,7 @@ public final class ChartStore {
               chartWriter.appendMoved(holder, context.systemTime(), suffix, context.writer()),
               false);
     } else {
+      isBlind = !chartWriter.isAppendChecked(holder, context.systemTime(), suffix.length);
       appended =
           chartWriter.appendArrivals(
               holder,
@@ -300,6 +310,7 @@ public final class ChartStore {
             ? group
             : group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
         false,
+        isBlind,
         context);
     return appended.refused();
   }

@@ -6,6 +6,7 @@ import com.cireda.ledger.engine.storage.ByteSpan;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.model.MemberEvent;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,10 @@ public final class Heads {
    */
   private final ByteCache cache;
 
-  /** By member: a system time that no append to its chart follows. */
+  /**
+   * By member: the system time of its chart's last change, and a further byte if that is only an
+   * upper bound.
+   */
   private final ByteCache appendTimes;
 
   private final ChangeTimes changeTimes = new ChangeTimes();
@@ -90,14 +94,14 @@ public final class Heads {
 
   /** Returns whether the holder's append time is cached, as it is for a visited member. */
   public synchronized boolean recordFacts(
-      byte[] holderKey, long systemTime, boolean becamePending) {
+      byte[] holderKey, long systemTime, boolean isBlind, boolean becamePending) {
     changeTimes.recordChange(holderKey, systemTime);
     if (becamePending) {
       cache.replaceFirstByte(holderKey, (byte) 1);
     }
     boolean isVisited = appendTimes.get(holderKey, false) != null;
     if (isVisited) {
-      appendTimes.put(holderKey, Longs.toByteArray(systemTime));
+      putAppendTime(holderKey, systemTime, isBlind);
     }
     return isVisited;
   }
@@ -111,18 +115,30 @@ public final class Heads {
     return time == null ? Long.MAX_VALUE : Longs.fromByteArray(time);
   }
 
+  /** Whether the decided slices have certainly left a later block in the member's chart. */
+  public synchronized boolean hasBlockAfter(byte[] memberKey, long systemTime) {
+    byte[] time = appendTimes.get(memberKey, true);
+    return time != null && time.length == Long.BYTES && Longs.fromByteArray(time) > systemTime;
+  }
+
   /** Bounds the append time of a member with a new package, so that its renewal needs no read. */
   public synchronized void recordPackage(byte[] memberKey, long systemTime) {
     if (findLastAppendTime(memberKey) == Long.MAX_VALUE) {
-      appendTimes.put(memberKey, Longs.toByteArray(systemTime));
+      putAppendTime(memberKey, systemTime, /* isExact= */ false);
     }
   }
 
   /** Adds a time that was read after the commit of every slice up to {@code committedTime}. */
   synchronized void addLoadedAppendTime(byte[] memberKey, long committedTime, long appendTime) {
     if (changeTimes.getLastRecorded(memberKey) <= committedTime) {
-      appendTimes.put(memberKey, Longs.toByteArray(appendTime));
+      putAppendTime(memberKey, appendTime, /* isExact= */ true);
     }
+  }
+
+  private void putAppendTime(byte[] memberKey, long appendTime, boolean isExact) {
+    appendTimes.put(
+        memberKey,
+        Arrays.copyOf(Longs.toByteArray(appendTime), isExact ? Long.BYTES : Long.BYTES + 1));
   }
 
   public void clearPendingMark(byte[] memberKey) {

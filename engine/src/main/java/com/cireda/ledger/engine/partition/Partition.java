@@ -274,12 +274,14 @@ public final class Partition {
     return scanner;
   }
 
-  private void recordFacts(HolderFacts group, boolean isEvaluated, WriteContext context) {
+  private void recordFacts(
+      HolderFacts group, boolean isEvaluated, boolean isBlind, WriteContext context) {
     boolean becamePending = !isEvaluated && pending.recordFacts(group, context);
     boolean isVisited =
         store
             .getHeads()
-            .recordFacts(Keys.encode(group.getHolder()), context.systemTime(), becamePending);
+            .recordFacts(
+                Keys.encode(group.getHolder()), context.systemTime(), isBlind, becamePending);
     if (isVisited && !isEvaluated) {
       var _ = changedMemberIds.add(group.getHolder());
     }

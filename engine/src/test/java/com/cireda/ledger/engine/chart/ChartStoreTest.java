@@ -35,7 +35,7 @@ class ChartStoreTest {
           createReader(),
           new RuleInputCache(
               MemberCache.NONE, SnapshotThresholds.DEFAULT, _ -> new CitedRecords(0, Set.of())),
-          (_, _, _) -> {});
+          (_, _, _, _) -> {});
   private final Thread competitor =
       Thread.ofPlatform()
           .unstarted(() -> ChartMemory.EVALUATIONS.runAction(Long.MAX_VALUE, () -> {}));

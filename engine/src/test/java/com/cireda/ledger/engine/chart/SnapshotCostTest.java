@@ -53,7 +53,7 @@ class SnapshotCostTest {
               new SingleEntryCache(),
               SnapshotThresholds.DEFAULT,
               _ -> new CitedRecords(NOW, Set.of())),
-          (_, _, _) -> {});
+          (_, _, _, _) -> {});
 
   private final Chart.Builder tailBlocks = Chart.newBuilder();
   private byte[] segment;

@@ -3,6 +3,7 @@ package com.cireda.ledger.service.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.engine.rules.FactNotation;
+import com.cireda.ledger.engine.storage.CacheCounter;
 import com.cireda.ledger.model.Action;
 import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.Member;
@@ -77,6 +78,28 @@ class RenewalTest {
 
     assertThat(syncDevice(0)).containsExactly("b");
     assertThat(syncDevice(0)).isEmpty();
+  }
+
+  @Test
+  void factThatNoRuleReadsSendsNoSliceToAWorker() {
+    syncDevice(0);
+    syncDevice(0);
+    scenario.ingestFacts("b", "sodium lab loinc:2951-2 1 value=140");
+    applyAllEntries();
+    long missCount = CacheCounter.HEADS.getMissCount();
+
+    assertThat(syncDevice(0)).containsExactly("b");
+    applyAllEntries();
+    assertThat(CacheCounter.HEADS.getMissCount()).isEqualTo(missCount);
+  }
+
+  private void applyAllEntries() {
+    long index = scenario.cluster.getLastPosition().index();
+    for (SimulatedNode node : scenario.cluster.getNodes()) {
+      for (int partition = 0; partition < SimulatedNode.PARTITION_COUNT; partition++) {
+        node.getReplica(partition).advanceTo(index);
+      }
+    }
   }
 
   @Test
