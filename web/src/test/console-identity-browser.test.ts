@@ -18,7 +18,7 @@ async function createIdentityCase(context: TestContext) {
   const { id, callApi, sourceTokens } = stewardCase;
   return {
     ...stewardCase,
-    readMember: (memberId = id) => callApi<Schemas["Member"]>(`/v1/members/${memberId}`),
+    readMember: (memberId = id) => callApi<Schemas["MemberReply"]>(`/v1/members/${memberId}`),
     describePatient: (kind: string, statement: object) =>
       callApi(
         `/v1/sources/${kind}-${id}/patients`,
@@ -133,6 +133,24 @@ describe("a steward", { concurrency: 2 }, () => {
     page.once("dialog", (dialog) => dialog.accept());
     await decideSamePerson(page);
     await waitForText(page, "Merged into");
+  });
+
+  test("sees a member's possible matches", async (context) => {
+    const { id, callApi, describePatient, sendFacts, readMember } =
+      await createIdentityCase(context);
+    // No other test has a member of this name.
+    const person = { name: "Odile Vasseur", birthDate: "1938-11-23", sex: "female" };
+    await callApi("/v1/members", { members: [{ memberId: id, ...person }] });
+    await describePatient("lab", { ...person, patientId: "other", name: "Odile Marchand" });
+    const result = { type: "lab", system: "http://loinc.org", code: "2823-3", value: 4 } as const;
+    await sendFacts("lab", { ...result, patientId: "other", unit: "mmol/L" });
+    await waitForAssertion(async () => assert.equal((await readMember()).possiblePatientCount, 1));
+    const page = await openConsole(context, browser, "steward", `members/${id}`);
+
+    await page.getByText("1 unlinked patient with records may be this member").click();
+
+    await page.getByRole("row", { name: "Odile Marchand" }).getByText("Compare").waitFor();
+    await checkLayout(page, "console-possible-matches");
   });
 
   test("undoes the merge of a member without identifiers", async (context) => {

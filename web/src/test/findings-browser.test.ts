@@ -248,13 +248,28 @@ describe("a visit's findings", { concurrency: 2 }, () => {
   });
 
   test("a critical alert counts as delivered once the tablet has it", async (context) => {
-    const { id, callApi } = await openCaseload(context, browser);
+    const { id, callApi, sendEgfr, syncTablet, card } = await openVisit(context, "Advice");
+    await sendEgfr(2, 18);
+    await syncTablet();
+    await waitForText(card, "Version 2");
     await waitForAssertion(async () => {
       const { recommendations } = await callApi<Schemas["WorklistPage"]>(
         "/v1/recommendations?severity=critical&delivered=true&limit=100",
       );
       assert(recommendations.some(({ memberId }) => memberId === id));
     });
+  });
+
+  test("a fill without a supply is shown as unknown", async (context) => {
+    const { tablet, sendFacts, syncTablet, getTime } = await openVisit(context, "Medications");
+    const fill = { ...createFill("197805", "Ibuprofen"), validFrom: getTime(-65 * 24) };
+    await sendFacts("pharmacy", { ...fill, daysSupply: undefined });
+    await syncTablet();
+
+    await waitForText(tablet.getByRole("region", { name: "Ibuprofen" }), "supply unknown");
+    await tablet.getByRole("tab", { name: "Advice" }).click();
+    await waitForText(tablet, "Fill with an unknown supply: Ibuprofen");
+    await checkLayout(tablet, "tablet-unknown-supply");
   });
 
   test("the top bar says while new alerts do not arrive", async (context) => {

@@ -16,6 +16,7 @@ import { ActionTable } from "./actions";
 import { DownloadButton } from "./DownloadButton";
 import { type Edit, EditAt, EditText, formatEditsPath, formatIdentifier, loadEdits } from "./edits";
 import { PackageList } from "./PackagePage";
+import { PossibleMatches } from "./PossibleMatches";
 import { ProbableMatches } from "./ProbableMatches";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
@@ -282,6 +283,7 @@ export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: st
             // Every part reads as of the member reply's time, so the page is one snapshot.
             <>
               <MemberHeader member={member} isPast={asOf !== ""} />
+              <PossibleMatches {...member} />
               <Query path={formatEditsPath(memberId, member.asOf)} load={loadEdits}>
                 {(edits) => (
                   <MemberColumns
