@@ -112,7 +112,7 @@ final class RelevantChart implements RuleChart {
     }
     return facts == null
         || replacedFacts.isEmpty()
-        || rules.keepsHorizons(facts, base.getReadable(), base.getEvaluatedAt(), replacedFacts);
+        || rules.keepsHorizons(facts, base.getReadable(), replacedFacts);
   }
 
   private boolean tryKeep(Fact fact) {

@@ -206,7 +206,7 @@ public final class RuleInputCache {
     long chartTime = Math.max(chart.getLastBlockTime(), handle.index().getStartedAt());
     RuleInputSnapshot snapshot =
         new SnapshotEncoder(chart, environment.rules(), evaluatedAt)
-            .encodeRecords(cited.keys())
+            .encodeRecords(cited.keyReader())
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setChartTime(chartTime)
             .setSegmentCount(handle.index().getSegmentFactCountsCount())

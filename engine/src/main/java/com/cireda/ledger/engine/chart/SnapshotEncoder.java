@@ -6,11 +6,13 @@ import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.RecordKey;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.RuleInputSnapshot;
+import com.cireda.ledger.model.SettledFactSets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Settles the records of a {@link RelevantChart} that an evaluation has seen. */
@@ -31,7 +33,7 @@ final class SnapshotEncoder {
    * Returns the records' part of the snapshot. {@code citedRecords} are those of the standing
    * versions of the evaluation.
    */
-  RuleInputSnapshot.Builder encodeRecords(Set<RecordKey> citedRecords) {
+  RuleInputSnapshot.Builder encodeRecords(Supplier<Set<RecordKey>> citedRecords) {
     Collection<RecordHistory> histories = chart.getTimeline().getRecords().values();
     histories.forEach(this::keepIfUnsettled);
     var settled = new ArrayList<SettledRecordTable.Entry>();
@@ -72,9 +74,17 @@ final class SnapshotEncoder {
             .setPrefixIdHashes(
                 IdHashes.addHashes(base.getPrefixIdHashes(), prefixHashes.build().toArray()));
     if (chart.getFacts() instanceof FactIndex facts) {
-      snapshot.setReadable(rules.settleFacts(facts, this::isSettled, evaluatedAt, citedRecords));
+      snapshot.setReadable(
+          base.hasReadable() && !isExpiryDue(base.getReadable())
+              ? facts.appendSettled(this::isSettled)
+              : rules.settleFacts(facts, this::isSettled, evaluatedAt, citedRecords.get()));
     }
     return snapshot;
+  }
+
+  /** Finding the expired facts decodes all, so it waits until they have grown by a quarter. */
+  private static boolean isExpiryDue(SettledFactSets readable) {
+    return readable.getEntries().size() > readable.getUnexpiredBytes() / 4 * 5;
   }
 
   private SettledRecordTable.Entry createEntry(RecordHistory history) {

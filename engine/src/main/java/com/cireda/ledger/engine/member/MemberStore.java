@@ -27,6 +27,7 @@ import com.cireda.ledger.model.RecommendationVersion;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,6 +177,11 @@ public final class MemberStore {
   public CitedRecords readCitedRecords(String memberId) {
     FlatState latest = FlatEvent.of(readLatest(Table.EVENTS, Keys.encode(memberId))).state();
     MemberState state = latest == null ? MemberState.getDefaultInstance() : latest.toMessage();
+    return new CitedRecords(
+        state.getEvaluation().getSystemTime(), () -> readCitedKeys(memberId, state));
+  }
+
+  private Set<RecordKey> readCitedKeys(String memberId, MemberState state) {
     var keys = new HashSet<RecordKey>();
     for (RecommendationState recommendation : state.getRecommendationsList()) {
       if (!recommendation.hasWithdrawal()) {
@@ -184,7 +190,7 @@ public final class MemberStore {
         version.getContradictingList().forEach(fact -> keys.add(RecordKey.of(fact)));
       }
     }
-    return new CitedRecords(state.getEvaluation().getSystemTime(), keys);
+    return keys;
   }
 
   public boolean isInFeed(FeedKey key) {

@@ -93,20 +93,21 @@ final class CompiledBundle implements RuleBundle {
   public SettledFactSets settleFacts(
       FactIndex facts, IntPredicate isSettled, long systemTime, Set<RecordKey> citedRecords) {
     FactExpiry expiry = createExpiry(facts, systemTime);
-    SettledFactSets.Builder settled =
-        SettledFacts.encodeFacts(
-            facts,
+    List<IndexedFact> readable =
+        FactList.selectItems(
+            facts.getIndexedFacts(),
             fact ->
                 isSettled.test(FactIndex.getRecordNumber(fact))
                     && (!expiry.hasExpired(fact)
                         || citedRecords.contains(RecordKey.of(fact.fact()))));
+    SettledFactSets.Builder settled =
+        SettledFacts.appendFacts(SettledFactSets.getDefaultInstance(), readable, setCount);
     expiry.recordPremises(settled);
-    return settled.build();
+    return settled.setExpiredAt(systemTime).setUnexpiredBytes(settled.getEntries().size()).build();
   }
 
   @Override
-  public boolean keepsHorizons(
-      FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+  public boolean keepsHorizons(FactIndex facts, SettledFactSets settled, List<Fact> replacedFacts) {
     var changedSets = new BitSet();
     for (Fact fact : replacedFacts) {
       changedSets.or(classifier.classifyFact(fact).sets());
@@ -114,7 +115,7 @@ final class CompiledBundle implements RuleBundle {
         changedSets.set(ValueSet.DRUGS_AND_ALLERGIES_INDEX);
       }
     }
-    return createExpiry(facts, systemTime).checkPremises(settled, changedSets);
+    return createExpiry(facts, settled.getExpiredAt()).checkPremises(settled, changedSets);
   }
 
   private FactExpiry createExpiry(FactIndex facts, long systemTime) {

@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +61,15 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   /** Adds the result of {@link RuleBundle#settleFacts} to an index that is still empty. */
   public void restoreSettled(SettledFactSets sets) {
     settled = new SettledFacts(sets, classifier);
+  }
+
+  /** As {@link RuleBundle#settleFacts}, for a restored index, but decodes and omits no fact. */
+  public SettledFactSets appendSettled(IntPredicate isSettled) {
+    return SettledFacts.appendFacts(
+            Objects.requireNonNull(settled).toMessage(),
+            FactList.selectItems(facts, fact -> isSettled.test(getRecordNumber(fact))),
+            getSetCount())
+        .build();
   }
 
   /** Returns whether {@code fact} can make a rule read the facts that a snapshot has omitted. */
@@ -232,15 +243,20 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
         && indexed.classification().status() != Classification.Status.IGNORED;
   }
 
-  private void updateIndexes(IndexedFact indexed, boolean isAdded) {
-    Fact fact = indexed.fact();
-    BitSet sets = indexed.isArchive() ? new BitSet() : indexed.classification().sets();
+  /** Passes {@code visitor} the index of each value set that has the fact. */
+  static void visitSets(IndexedFact indexed, IntConsumer visitor) {
+    BitSet sets = indexed.isArchive() ? Classification.NO_SETS : indexed.classification().sets();
     for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
-      updateSet(index, indexed, isAdded);
+      visitor.accept(index);
     }
     if (isInDrugsAndAllergies(indexed)) {
-      updateSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX, indexed, isAdded);
+      visitor.accept(ValueSet.DRUGS_AND_ALLERGIES_INDEX);
     }
+  }
+
+  private void updateIndexes(IndexedFact indexed, boolean isAdded) {
+    Fact fact = indexed.fact();
+    visitSets(indexed, index -> updateSet(index, indexed, isAdded));
     if (indexed.hasUnknownCode() || indexed.isArchive()) {
       var _ = isAdded ? unknownFacts.add(indexed) : unknownFacts.remove(indexed);
     }

@@ -40,11 +40,11 @@ public interface RuleBundle {
   }
 
   /**
-   * Returns whether the facts that {@link #settleFacts} omitted from {@code settled} at {@code
-   * systemTime} are still expired, although {@code facts} may have lost {@code replacedFacts}.
+   * Returns whether the facts that {@link #settleFacts} omitted from {@code settled} are still
+   * expired, although {@code facts} may have lost {@code replacedFacts}.
    */
   default boolean keepsHorizons(
-      FactIndex facts, SettledFactSets settled, long systemTime, List<Fact> replacedFacts) {
+      FactIndex facts, SettledFactSets settled, List<Fact> replacedFacts) {
     return false;
   }
 

@@ -7,12 +7,13 @@ import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.SettledFactSets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 
 /** Decodes the facts of a snapshot by value set, each once. For one thread at a time. */
 final class SettledFacts {
@@ -20,54 +21,60 @@ final class SettledFacts {
   private final ByteSpan entries;
   private final Classifier classifier;
   private final Map<Integer, IndexedFact> decodedByOffset = new HashMap<>();
-  private final Set<Integer> reopenedOffsets = new HashSet<>();
+  private final Set<Integer> removedOffsets;
   private int decodedBytes;
 
   SettledFacts(SettledFactSets sets, Classifier classifier) {
     this.sets = sets;
     this.classifier = classifier;
     entries = ByteSpan.of(sets.getEntries().toByteArray());
+    removedOffsets = new HashSet<>(sets.getRemovedOffsetsList());
     Set<Integer> reopenedNumbers = Set.copyOf(sets.getReopenedNumbersList());
     for (var reader = new WireReader(entries); !reopenedNumbers.isEmpty() && !reader.isAtEnd(); ) {
       int offset = reader.getOffset();
       if (reopenedNumbers.contains((int) reader.readVarint())) {
-        reopenedOffsets.add(offset);
+        removedOffsets.add(offset);
       }
       var _ = reader.readBytes();
     }
   }
 
-  /** Encodes the facts of {@code index} that pass {@code filter}, which must have no variants. */
-  static SettledFactSets.Builder encodeFacts(FactIndex index, Predicate<IndexedFact> filter) {
-    var sets = SettledFactSets.newBuilder();
+  /** Returns {@code base} with {@code facts}, which must have no variants. Decodes nothing. */
+  static SettledFactSets.Builder appendFacts(
+      SettledFactSets base, List<IndexedFact> facts, int setCount) {
+    SettledFactSets.Builder sets =
+        base.toBuilder().setEntryCount(base.getEntryCount() + facts.size());
     var entries = new WireWriter(4 << 10);
-    var offsetsByOrder = new HashMap<Long, Integer>();
-    for (IndexedFact fact : index.getIndexedFacts()) {
-      if (filter.test(fact)) {
-        offsetsByOrder.put(fact.arrivalOrder(), entries.getLength());
-        entries.appendVarint(FactIndex.getRecordNumber(fact));
-        entries.appendDelimited(ByteSpan.of(fact.fact().toByteArray()));
-        sets.setHasFill(
-            sets.getHasFill() || fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE);
-      }
+    var offsetsBySet = new TreeMap<Integer, WireWriter>();
+    for (IndexedFact fact : facts.stream().sorted().toList()) {
+      int offset = base.getEntries().size() + entries.getLength();
+      FactIndex.visitSets(
+          fact,
+          index ->
+              offsetsBySet.computeIfAbsent(index, _ -> new WireWriter(32)).appendVarint(offset));
+      entries.appendVarint(FactIndex.getRecordNumber(fact));
+      entries.appendDelimited(ByteSpan.of(fact.fact().toByteArray()));
+      sets.setHasFill(sets.getHasFill() || fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE);
     }
-    var offsets = new WireWriter(256);
-    for (int setIndex = 0; setIndex < index.getSetCount(); setIndex++) {
-      SortedFacts set = index.findSet(setIndex);
-      offsets.clear();
-      for (IndexedFact fact : set == null ? List.<IndexedFact>of() : set.getSorted()) {
-        Integer offset = offsetsByOrder.get(fact.arrivalOrder());
-        if (offset != null) {
-          offsets.appendVarint(offset);
-        }
-      }
-      sets.addOffsetsBySet(ByteString.copyFrom(offsets.toByteArray()));
-    }
-    return sets.setEntries(entries.toSpan().toByteString()).setEntryCount(offsetsByOrder.size());
+    sets.addAllOffsetsBySet(
+        Collections.nCopies(setCount - base.getOffsetsBySetCount(), ByteString.EMPTY));
+    offsetsBySet.forEach((index, offsets) ->
+        sets.setOffsetsBySet(
+            index, sets.getOffsetsBySet(index).concat(offsets.toSpan().toByteString())));
+    return sets.setEntries(base.getEntries().concat(entries.toSpan().toByteString()));
+  }
+
+  /** Returns the stored form, without the reopened records. */
+  SettledFactSets toMessage() {
+    return sets.toBuilder()
+        .clearReopenedNumbers()
+        .clearRemovedOffsets()
+        .addAllRemovedOffsets(removedOffsets)
+        .build();
   }
 
   int size() {
-    return sets.getEntryCount() - reopenedOffsets.size();
+    return sets.getEntryCount() - removedOffsets.size();
   }
 
   boolean hasFill() {
@@ -90,7 +97,6 @@ final class SettledFacts {
     return facts;
   }
 
-  /** Returns the facts in arrival order. */
   List<IndexedFact> decodeAll() {
     var facts = new ArrayList<IndexedFact>(size());
     for (var reader = new WireReader(entries); !reader.isAtEnd(); ) {
@@ -102,7 +108,7 @@ final class SettledFacts {
   }
 
   private void addEntry(int offset, List<IndexedFact> facts) {
-    if (!reopenedOffsets.contains(offset)) {
+    if (!removedOffsets.contains(offset)) {
       facts.add(decodedByOffset.computeIfAbsent(offset, this::decodeEntry));
     }
   }

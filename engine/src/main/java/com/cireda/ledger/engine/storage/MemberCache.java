@@ -27,7 +27,7 @@ public interface MemberCache {
 
   /** Entries outlive an upgrade, so a change of an encoding or its derivation needs a new id. */
   enum Kind {
-    RULE_INPUT(5),
+    RULE_INPUT(7),
     CHART(6),
     CHART_FILTER(3),
     CHART_CHECKPOINT(4);

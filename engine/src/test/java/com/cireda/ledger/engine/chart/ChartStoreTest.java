@@ -34,7 +34,7 @@ class ChartStoreTest {
           0,
           createReader(),
           new RuleInputCache(
-              MemberCache.NONE, SnapshotThresholds.DEFAULT, _ -> new CitedRecords(0, Set.of())),
+              MemberCache.NONE, SnapshotThresholds.DEFAULT, _ -> new CitedRecords(0, Set::of)),
           (_, _, _, _) -> {});
   private final Thread competitor =
       Thread.ofPlatform()

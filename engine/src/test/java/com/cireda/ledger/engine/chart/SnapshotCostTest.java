@@ -52,7 +52,7 @@ class SnapshotCostTest {
           new RuleInputCache(
               new SingleEntryCache(),
               SnapshotThresholds.DEFAULT,
-              _ -> new CitedRecords(NOW, Set.of())),
+              _ -> new CitedRecords(NOW, Set::of)),
           (_, _, _, _) -> {});
 
   private final Chart.Builder tailBlocks = Chart.newBuilder();

@@ -107,6 +107,11 @@ final class ScenarioLedger {
             .setDemographics(Demographics.newBuilder().setBirthDate("1966-06-15"));
     SOURCE_IDS.forEach(id -> member.addIdentifiersBuilder().setSourceId(id).setPatientId(memberId));
     ledger.getSetup().enrollMembers(Principal.ROOT, List.of(member.build()));
+    scheduleVisits(memberId);
+  }
+
+  /** Moves the member's four visits to the next week. */
+  void scheduleVisits(String memberId) {
     ledger
         .getSetup()
         .putVisits(
