@@ -28,7 +28,7 @@ public interface MemberCache {
   /** Entries outlive an upgrade, so a change of an encoding or its derivation needs a new id. */
   enum Kind {
     RULE_INPUT(7),
-    CHART(6),
+    CHART(8),
     CHART_FILTER(3),
     CHART_CHECKPOINT(4);
 

@@ -172,12 +172,13 @@ final class ChartSummarizer {
   }
 
   ChartState buildState() {
-    for (RecordHistory record : RecentRecords.listLatest(newRecords)) {
+    for (RecordHistory record : RecentRecords.listRetainable(newRecords)) {
       RecentRecords.Entry entry = RecentRecords.Entry.of(record, layout, asOf);
       if (entry != null) {
         recent.putEntry(entry);
       }
     }
+    recent.removeOldEntries(asOf);
     EncodedChart chart = buildChart();
     var sections = new EnumMap<ChartSection, ByteSpan>(ChartSection.class);
     sections.putAll(base == null ? Map.of() : base.sections());

@@ -1,13 +1,16 @@
 package com.cireda.ledger.engine.summary;
 
 import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.RecordHistory;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Fact;
 import com.google.common.hash.Hashing;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * that record alone. A section keeps the candidates that they hide.
  */
 final class RecentRecords {
-  private static final int MAX_COUNT = 16;
+  /** For findings and for other records each, so that visits do not displace a feed's rows. */
+  private static final int MIN_COUNT = 16;
 
-  private static final int ENTRY_BYTES = Integer.BYTES + 3 * Long.BYTES + 1;
+  /** For the other records that arrived within {@link #MAX_AGE_MICROS}. */
+  private static final int MAX_COUNT = 64;
+
+  private static final long MAX_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
+
+  private static final int ENTRY_BYTES = Integer.BYTES + 4 * Long.BYTES + 2;
   private static final List<ChartSection> SECTIONS = List.of(ChartSection.values());
 
   /**
@@ -32,6 +41,8 @@ final class RecentRecords {
       long idHash,
       long revision,
       long contentHash,
+      long systemTime,
+      boolean isFinding,
       @Nullable ChartSection section) {
     /** Returns null if {@code record} does not qualify. */
     static @Nullable Entry of(RecordHistory record, ChartLayout layout, long asOf) {
@@ -64,6 +75,8 @@ final class RecentRecords {
                   .setRecordId(latest.getRecordId())),
           latest.getRevision(),
           hashFact(latest.toBuilder().clearSystemTime()),
+          latest.getSystemTime(),
+          RecentRecords.isFinding(record),
           placement == null ? null : placement.section());
     }
 
@@ -73,7 +86,7 @@ final class RecentRecords {
   }
 
   /** Oldest first. */
-  private final List<Entry> entries = new ArrayList<>(MAX_COUNT + 1);
+  private final List<Entry> entries = new ArrayList<>(2 * MIN_COUNT);
 
   /** Decodes a result of {@link #encodeEntries}. */
   RecentRecords(ByteSpan encoded) {
@@ -86,12 +99,36 @@ final class RecentRecords {
               input.getLong(),
               input.getLong(),
               input.getLong(),
+              input.getLong(),
+              input.get() != 0,
               ordinal < 0 ? null : SECTIONS.get(ordinal)));
     }
   }
 
+  /** Selects the records with which a derivation starts. */
   static List<RecordHistory> listLatest(List<RecordHistory> records) {
-    return records.subList(Math.max(0, records.size() - MAX_COUNT), records.size());
+    return selectLatest(records, MIN_COUNT);
+  }
+
+  /** Selects the new records of an extension that {@link #removeOldEntries} may keep. */
+  static List<RecordHistory> listRetainable(List<RecordHistory> records) {
+    return selectLatest(records, MAX_COUNT);
+  }
+
+  private static List<RecordHistory> selectLatest(List<RecordHistory> records, int maxOtherCount) {
+    var newestFirst = new ArrayList<RecordHistory>();
+    int findingCount = 0;
+    int otherCount = 0;
+    for (RecordHistory record : records.reversed()) {
+      if (isFinding(record) ? ++findingCount <= MIN_COUNT : ++otherCount <= maxOtherCount) {
+        newestFirst.add(record);
+      }
+    }
+    return newestFirst.reversed();
+  }
+
+  private static boolean isFinding(RecordHistory record) {
+    return record.getRevisions().getFirst().getSourceId().equals(Findings.SOURCE_ID);
   }
 
   ByteSpan encodeEntries() {
@@ -102,7 +139,9 @@ final class RecentRecords {
           .putInt(entry.recordHash())
           .putLong(entry.idHash())
           .putLong(entry.revision())
-          .putLong(entry.contentHash());
+          .putLong(entry.contentHash())
+          .putLong(entry.systemTime())
+          .put((byte) (entry.isFinding() ? 1 : 0));
     }
     return ByteSpan.of(output.array());
   }
@@ -126,12 +165,21 @@ final class RecentRecords {
     return false;
   }
 
-  /** Replaces the record's earlier entry, or else the oldest one beyond {@link #MAX_COUNT}. */
+  /** Replaces the record's earlier entry. */
   void putEntry(Entry entry) {
     entries.remove(findEntry(entry));
     entries.add(entry);
-    if (entries.size() > MAX_COUNT) {
-      entries.removeFirst();
+  }
+
+  void removeOldEntries(long asOf) {
+    int findingCount = 0;
+    int otherCount = 0;
+    for (Iterator<Entry> newestFirst = entries.reversed().iterator(); newestFirst.hasNext(); ) {
+      Entry entry = newestFirst.next();
+      int otherLimit = asOf - entry.systemTime() > MAX_AGE_MICROS ? MIN_COUNT : MAX_COUNT;
+      if (entry.isFinding() ? ++findingCount > MIN_COUNT : ++otherCount > otherLimit) {
+        newestFirst.remove();
+      }
     }
   }
 }

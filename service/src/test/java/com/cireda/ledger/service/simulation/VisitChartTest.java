@@ -114,6 +114,29 @@ class VisitChartTest {
   }
 
   @Test
+  void aFeedsRowsStayCorrectableAcrossVisits() {
+    ingestHistory("long", 100);
+    VisitScenario.Device device = visits.addDevice("tablet");
+    var charts = new ObservedCharts();
+    for (int step = 0; step < 80; step++) {
+      // The second half corrects the rows of the first.
+      Fact.Builder row = createReading("long", step % 40).setRecordId("new" + step % 40);
+      scenario.ingestBatch(
+          "clinic",
+          List.of(row.setRevision(1 + step / 40).setValue(step).build()),
+          OptionalLong.empty());
+      FINDINGS.forEach(finding -> recordFinding(device, "long", finding));
+      var _ = device.syncActions();
+
+      long issuedAt = device.packages.get("long").getSystemTime();
+      assertThat(charts.readChart(scenario, "long", issuedAt).toRow())
+          .isEqualTo(ObservedCharts.deriveChart(scenario, "long", issuedAt).toRow());
+    }
+
+    assertThat(charts.pathCounts.count(Path.EXTENDED)).isEqualTo(79);
+  }
+
+  @Test
   void readingsAgeOutWithoutADerivation() {
     ingestHistory("long", 1000);
     var charts = new ObservedCharts();
