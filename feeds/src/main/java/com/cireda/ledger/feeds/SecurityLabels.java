@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds;
 
+import com.google.common.base.CharMatcher;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -15,6 +16,9 @@ public final class SecurityLabels {
 
   private static final Pattern AFFIRMATION = Pattern.compile("(?i)[Y1]|yes|true");
 
+  private static final CharMatcher SPACES =
+      CharMatcher.whitespace().or(CharMatcher.javaIsoControl());
+
   private SecurityLabels() {}
 
   public static boolean isRestriction(String code) {
@@ -24,7 +28,7 @@ public final class SecurityLabels {
   /** Returns the labels among {@code values}, sorted. A plain yes is {@link #RESTRICTED}. */
   public static List<String> selectLabels(Stream<String> values) {
     return values
-        .map(String::strip)
+        .map(value -> SPACES.trimAndCollapseFrom(value, ' '))
         .filter(SecurityLabels::isRestriction)
         .map(value -> AFFIRMATION.matcher(value).matches() ? RESTRICTED : value)
         .distinct()

@@ -93,13 +93,14 @@ public record UnterminatedRecord(
 
   /**
    * Returns comparable values. An unterminated file never sets its watermark. Many complete files
-   * end in a comment or a route, which must not keep a result or an order from the rules.
+   * end in a comment, a route or before a security label, which must not keep a result or an order
+   * from the rules.
    */
   private List<Object> listEffects(Translation translation) {
     var effects = new ArrayList<Object>();
     for (Observation fact : translation.getObservations()) {
       ObjectNode fields = Json.MAPPER.valueToTree(fact);
-      fields.remove("earlierReading");
+      fields.remove(List.of("earlierReading", "securityLabels"));
       effects.add(
           fields.without(endsInRoute ? List.of("details", "directions") : List.of("details")));
     }

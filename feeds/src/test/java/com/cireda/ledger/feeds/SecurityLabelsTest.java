@@ -6,6 +6,7 @@ import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
+import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every format's confidentiality labels reach the facts that they cover, and no others. */
 class SecurityLabelsTest {
@@ -71,7 +73,13 @@ class SecurityLabelsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"R; 42 CFR Part 2, 'K=[42 CFR Part 2, R]'", "Yes, K=[R]", "N, K=null", "'', K=null"})
+  @CsvSource({
+    "R; 42 CFR Part 2, 'K=[42 CFR Part 2, R]'",
+    "Yes, K=[R]",
+    "N, K=null",
+    "no\u00a0, K=null",
+    "'', K=null"
+  })
   void readsAColumn(String cell, String expected) throws IOException {
     var reader =
         new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, TextEnd.COMPLETE);
@@ -81,6 +89,22 @@ class SecurityLabelsTest {
             + "\n";
 
     assertThat(formatLabels(Translated.translateText(reader, text))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PV2|||^Chest pain", "PD1|||Clinic", "ARV|1|A"})
+  void aLastSegmentWithoutALineBreakMayEndBeforeALabel(String segment) throws IOException {
+    String message =
+        "MSH|^~\\&|||||202603051000||ADT^A01|1|P\rPID|1||a\rPV1|1|I"
+            + "|".repeat(17)
+            + "v\r"
+            + segment;
+
+    assertThat(
+            Translated.translateText(
+                    new Hl7Reader(ZoneOffset.UTC, false, TextEnd.UNTERMINATED), message)
+                .getEffective())
+        .hasSize(1);
   }
 
   private static String formatMeta(String system, String code) {
