@@ -229,7 +229,7 @@ public final class SimulatedDevice {
     boolean recordsPackages = random.nextDouble() < checkedShare;
     replyProcessor = () -> readReply(sync, attempt, recordsPackages, meter);
     if (random.nextDouble() < faults.resendShare()) {
-      client.execute(sync.request().withTag(new AttemptRecorder(sync, false)));
+      sendRequest(sync.request().withTag(new AttemptRecorder(sync, false)));
     }
     if (syncWithReuse != null) {
       sendUntimed(syncWithReuse);
@@ -335,11 +335,7 @@ public final class SimulatedDevice {
       if (usesOtherGateway) {
         request = request.withAffinityKey(createNextGatewayKey(encoder.getDeviceId()));
       }
-      if (isIncremental()) {
-        receiveStream(request);
-      } else {
-        client.execute(request);
-      }
+      sendRequest(request);
       Body truncated = recorder.truncatedBody;
       if (recorder.finalAttempt.isDone()) {
         SlowSyncLog.recordSync(recorder.startNanos, recorder.attempts);
@@ -365,7 +361,15 @@ public final class SimulatedDevice {
     return key.substring(0, lastIndex) + (char) (key.charAt(lastIndex) + 1);
   }
 
-  private void receiveStream(Request request) {
+  /**
+   * An incremental reply may end early, since a link that drops connections may never carry all of
+   * it.
+   */
+  private void sendRequest(Request request) throws InterruptedException {
+    if (!isIncremental()) {
+      client.execute(request);
+      return;
+    }
     InputStream body = transport.getTransport().openWireStream(request);
     try (body) {
       body.transferTo(OutputStream.nullOutputStream());
