@@ -6,6 +6,9 @@ import com.cireda.ledger.engine.rules.Assessment;
 import com.cireda.ledger.engine.rules.RuleBundle;
 import com.cireda.ledger.engine.rules.RuleInput;
 import com.cireda.ledger.engine.storage.Table;
+import com.cireda.ledger.engine.timeline.ChartLimits;
+import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.service.simulation.VisitScenario.Device;
 import com.google.common.reflect.Reflection;
@@ -86,6 +89,27 @@ class VisitCostTest {
     assertThat(measureSync().ruleIds()).containsExactly("metformin-renal");
     assertThat(device.findAlert(MEMBER_ID, "metformin-renal").orElseThrow().version().getSeverity())
         .isEqualTo(Severity.CRITICAL);
+  }
+
+  @Test
+  void unreadFindingsStopAtTheChartLimitAndFlagTheMember() {
+    Fact pulse =
+        VisitScenario.parseFinding(UNREAD_FINDINGS.getFirst()).toBuilder()
+            .setDisplay("d".repeat(16_000))
+            .build();
+    int findingCount = ChartLimits.MAX_BYTES / pulse.getSerializedSize() + 1;
+    for (int index = 0; index < findingCount; index++) {
+      device.queueAction(
+          MEMBER_ID, Action.newBuilder().setKind(Action.Kind.OBSERVE).setObservation(pulse));
+    }
+
+    assertThat(device.syncActions(50)).containsOnly("APPLIED");
+
+    assertThat(device.listUnassessedRules(MEMBER_ID)).contains("drug-allergy");
+    assertThat(scenario.readAdvice(MEMBER_ID).staleness().pendingRecompute()).isFalse();
+    SimulatedReplica replica = node.getReplica(node.getCatalog().getPartition(MEMBER_ID));
+    replica.advanceTo(scenario.cluster.getLastPosition().index());
+    assertThat(replica.getStore().getRows(Table.QUARANTINED_FACTS)).isNotEmpty();
   }
 
   /** Applies the sync's entries again, because the cluster's gateways also read the replica. */
