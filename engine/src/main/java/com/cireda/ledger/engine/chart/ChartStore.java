@@ -44,6 +44,8 @@ public final class ChartStore {
   @FunctionalInterface
   public interface AppendListener {
     /**
+     * Records that {@code group} was appended.
+     *
      * @param isEvaluated whether the entry itself evaluates the holder if that is needed
      * @param isBlind whether the block was stored as it is; a compaction may have dropped another
      */
