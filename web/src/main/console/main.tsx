@@ -178,8 +178,8 @@ function Console({ route, session }: { route: Route; session: Schemas["Session"]
         ) : (
           <Notice tone="info">The {session.role} role cannot use this page.</Notice>
         )}
+        <NoticeTray>{linkFailure && <Notice tone="warning">{linkFailure}</Notice>}</NoticeTray>
       </main>
-      <NoticeTray>{linkFailure && <Notice tone="warning">{linkFailure}</Notice>}</NoticeTray>
     </>
   );
 }

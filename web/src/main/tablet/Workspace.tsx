@@ -257,31 +257,31 @@ export function Workspace({ state, syncStatus, requestSync, ...props }: Props) {
           ) : (
             <DecisionHistory state={state} onOpenMember={openAdvice} />
           )}
+          <NoticeTray>
+            {props.warnings}
+            <SyncWarnings
+              state={state}
+              syncStatus={syncStatus}
+              invalidCount={(download?.packages.length ?? 0) - props.packages.length}
+            />
+            <UnreadNotices state={state} onOpenMember={openAdvice} onRead={requestSync} />
+            {orphanedDrafts.map((draft) => (
+              <OrphanedDraft
+                key={draft.recommendationId}
+                draft={draft}
+                onDiscard={() => saveDraft(draft.recommendationId)}
+              />
+            ))}
+            {orphanedFindingDrafts.map((draft) => (
+              <OrphanedFindingDraft
+                key={draft.packageId}
+                draft={draft}
+                onDiscard={() => discardFindingDraft(draft)}
+              />
+            ))}
+          </NoticeTray>
         </main>
       </div>
-      <NoticeTray>
-        {props.warnings}
-        <SyncWarnings
-          state={state}
-          syncStatus={syncStatus}
-          invalidCount={(download?.packages.length ?? 0) - props.packages.length}
-        />
-        <UnreadNotices state={state} onOpenMember={openAdvice} onRead={requestSync} />
-        {orphanedDrafts.map((draft) => (
-          <OrphanedDraft
-            key={draft.recommendationId}
-            draft={draft}
-            onDiscard={() => saveDraft(draft.recommendationId)}
-          />
-        ))}
-        {orphanedFindingDrafts.map((draft) => (
-          <OrphanedFindingDraft
-            key={draft.packageId}
-            draft={draft}
-            onDiscard={() => discardFindingDraft(draft)}
-          />
-        ))}
-      </NoticeTray>
     </>
   );
 }
