@@ -45,4 +45,8 @@ Refusing it would break schedules that precede their devices, and folding case w
 
 A backup or a restorable archive counts if it is in a bucket, or has another device number than the data and the log. The status has a field of its own, so that programs which wait for empty `warnings` keep working. A backup that is copied away by other means is not seen.
 
+## The public samples
+
+The FHIR, RIF and HL7 samples were imported with `--enroll` into one node of 0.5.0, and of the build with these fixes, with every source fresh. Both had the same 27 members, 4 recommendations, 1 `cannotAssess` and 5 quarantine items.
+
 **Tests:** `rule-cases.csv`, `ChartCompletenessTest.groupsFacts`, `EncounterDiagnosesTest`, `QueryParameterTest`, `OutboundApiTest`, `OutsideCopiesTest`. `RuleModelTest` compared 3,000 random charts with the history checker's rules.

@@ -6,7 +6,7 @@
 
 **Cause:** Only a probable candidate flags.
 
-**Fix:** None. Flagging every possible candidate was measured, and rejected. These are the possible pairs of a twentieth of the patients of `time-matching --seed 39`, among
+**Rejected:** Flagging every possible candidate. These are the possible pairs of a twentieth of the patients of `time-matching --seed 39`, among
 2.4 million generated members, compared in one process:
 
 | Name | Birth date | One person | Two people |
@@ -17,7 +17,27 @@
 | Same, with one number | Different | 22 | 0 |
 | Others | | 6 | 80 |
 
-So 34 members would be flagged needlessly for each that lacks results. Grading the third and fourth rows as probable would flag a fifth of the latter, with 33 more false flags.
-That is untried: it needs a second match policy, chosen by the engine version at `asOf` in every comparison, and new grades for the stored candidates.
+So 34 members would be flagged needlessly for each that lacks results.
 
-**Test:** `OpenIdentityIssuesTest.aPossiblePatientFlagsTheMember`, a known issue.
+**Fix:** Match policy 2, from engine version 6, grades the third and fourth rows as probable. After the upgrade, the matcher grades the stored possible patients again.
+`time-matching --members 480000 --patients 200000 --seed 39` was loaded into 0.5.0 and checked, then upgraded and checked again, once:
+
+| Error | Policy 1 | Policy 2 |
+|---|---|---|
+| Of 81,835 members' patients without an intact number and birth date: neither linked nor flagging their member | 2,840 | 2,300 |
+| Probable candidates who are two people | 542 | 869 |
+| False links | 0 | 0 |
+
+The groups are less precise than the first table suggested, 62% against 78%. The cause of the difference was not traced.
+
+| Newly probable | One person | Two people |
+|---|---|---|
+| Same name and number, another birth date | 94 | 196 |
+| Variant name, another sex | 17 | 71 |
+| The others | 429 | 60 |
+
+The first two rows were kept: two to four needless flags for each member who lacks results is far from the 34 of the rejected option.
+
+**Still open:** The other possible patients flag nobody. `GET /v1/members/ID` counts them. A package does not, because the count needs scans of the name keys that a sync's cached check avoids.
+
+**Test:** `UpgradeStepsTest.patientsOfTheEarlierMatchPolicyAreGradedAgain`, `MatchPolicyTest` and `ProbableMatchTest`.
