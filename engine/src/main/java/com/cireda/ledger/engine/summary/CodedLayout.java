@@ -39,12 +39,21 @@ record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
   @Override
   public @Nullable Placement placeFact(Fact fact, long asOf) {
     ChartSection section = Placement.findSectionOfType(fact.getType());
-    if (section == ChartSection.CONDITIONS) {
-      section = findDiagnosisSection(fact);
-    } else if (section == ChartSection.RESULTS || section == ChartSection.VITALS) {
-      section = findMeasurementSection(fact, section);
+    if (section == null) {
+      return null;
     }
-    return section == null ? null : Placement.placeFact(fact, section, asOf, engineVersion);
+    // Most of a long chart has expired, and needs no terminology unless it may be an allergy.
+    Placement ofType = Placement.placeFact(fact, section, asOf, engineVersion);
+    ChartSection coded =
+        switch (section) {
+          case CONDITIONS -> findDiagnosisSection(fact, /* hasExpired= */ ofType == null);
+          case RESULTS, VITALS -> ofType == null ? null : findMeasurementSection(fact, section);
+          case MEDICATIONS, ALLERGIES -> section;
+        };
+    if (coded == section) {
+      return ofType;
+    }
+    return coded == null ? null : Placement.placeFact(fact, coded, asOf, engineVersion);
   }
 
   /** A reader takes the type from the message, so an ADT's potassium arrives as a vital sign. */
@@ -58,7 +67,7 @@ record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
     return isResult ? ChartSection.RESULTS : ChartSection.VITALS;
   }
 
-  private @Nullable ChartSection findDiagnosisSection(Fact fact) {
+  private @Nullable ChartSection findDiagnosisSection(Fact fact, boolean hasExpired) {
     if (fact.getType() == Fact.Type.CLAIM
         && EngineFeature.RESOURCE_PARTS.isEnabledIn(engineVersion)
         && fact.getRecordId().contains("/procedure/")
@@ -69,6 +78,9 @@ record CodedLayout(RuleBundle rules, int engineVersion) implements ChartLayout {
     FactMeaning meaning = rules.describeFact(fact);
     if (meaning.isAllergy() || codes.stream().anyMatch(CodedLayout::isAllergyStatus)) {
       return ChartSection.ALLERGIES;
+    }
+    if (hasExpired) {
+      return null;
     }
     boolean isDiagnosis =
         fact.getType() == Fact.Type.CONDITION

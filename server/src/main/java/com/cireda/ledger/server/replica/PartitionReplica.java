@@ -276,7 +276,7 @@ public final class PartitionReplica extends Replica {
         publisher.accept(rows);
         return;
       }
-      charts.holdRows(index, sync, rows, publisher);
+      charts.holdRows(task, sync, rows, publisher);
       queue.expediteThrough(index);
     }
 

@@ -108,6 +108,28 @@ class ReplicaChartTest {
   }
 
   @Test
+  void aChartThatItsGatewayHasReadIsNotExtendedAgainForALatePush() throws Exception {
+    String request = formatFinding(tablet.downloadWithChart());
+    var pool =
+        (ThreadPoolExecutor) TestNode.readField(getReplica(), "charts", "workers", "extensions");
+    long extensionCount = CacheCounter.CHARTS.getHitCount();
+    var release = new CompletableFuture<Boolean>();
+    try {
+      for (int count = 0; count < pool.getMaximumPoolSize(); count++) {
+        pool.execute(release::join);
+      }
+
+      assertThat(parsePayload(tablet.sendSync(request)).at("/chart/vitals/items")).hasSize(1);
+    } finally {
+      release.complete(true);
+    }
+
+    pool.shutdown();
+    POLLING.waitUntil("the push has ended", pool::isTerminated);
+    assertThat(CacheCounter.CHARTS.getHitCount()).isEqualTo(extensionCount + 1);
+  }
+
+  @Test
   void aDamagedCacheGivesTheSameChart() throws Exception {
     JsonNode before = parsePayload(tablet.sendSync(formatFinding(tablet.downloadWithChart())));
     node.stopNode();
