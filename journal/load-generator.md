@@ -152,6 +152,13 @@ it continues. The findings of one request may share a version number, so a chang
 | **The newest system time of an item, and which sections are shortened** | 2% of the worker's samples | Kept. It misses a chart that is outdated only by a removal, or that lacks an item older than its newest. |
 | Sampling devices instead of syncs, so that the others hold no content | A search changes the share between phases | Rejected |
 
+Four planted bugs show that it is enough on real nodes: a renewal despite later facts (437 violations, from summaries alone), despite another version (203) and despite an expired
+item (32), and a decision that does not see its request's findings (60). The first run under faults had one false violation, from a revision that was both retracted and corrected.
+
+Checking 6 minutes at 700 syncs/s was not run. A history of 332 fully checked syncs on 540 members took 11 s of CPU time on the Xeon without the audit's reads: about 14 ms per
+fully checked sync, 9 ms per sync for its replay, and 3 ms per member. That extrapolates to about 45 CPU minutes, which divide among the cores. Removing two regular expressions
+and a search for variants afterwards addressed about a seventh of that profile.
+
 ### Shards
 
 Probes ran on a fixed schedule, and a shard stopped when its wait for recomputation passed the next start. The shards now meet before each phase, and exchange whether they sustained it.

@@ -1,0 +1,2 @@
+extends: visit-days
+syncs: {seconds: 20}
