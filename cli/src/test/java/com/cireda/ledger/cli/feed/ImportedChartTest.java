@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a tablet and the other readers get of imported FHIR resources. */
 class ImportedChartTest {
-  private static final String TODAY = LocalDate.now(ZoneOffset.UTC).minusDays(1).toString();
+  private final String yesterday = LocalDate.now(ZoneOffset.UTC).minusDays(1).toString();
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
@@ -38,7 +38,7 @@ class ImportedChartTest {
         "MedicationRequest a 'status':'active','medicationCodeableConcept':{'coding':[{'system':'RxNorm','code':'860975'}]}";
     String result =
         "Observation a 'status':'final','code':{'coding':[{'system':'LOINC','code':'33914-3'}]},'valueQuantity':{'value':24,'code':'mL/min/1.73m2'},'effectiveDateTime':'"
-            + TODAY
+            + yesterday
             + "'";
     importRecords(feed, order);
     if (isAddedLater) {
@@ -83,7 +83,7 @@ class ImportedChartTest {
     importRecords(
         feed,
         "Observation a 'id':'%-12-34-56','status':'final','effectiveDateTime':'"
-            + TODAY
+            + yesterday
             + "','valueString':'Report','component':["
             + lines.stream()
                 .map("{'code':{'text':'K'},'valueString':'%s'}"::formatted)
@@ -102,7 +102,7 @@ class ImportedChartTest {
     importRecords(
         feed,
         "ExplanationOfBenefit a 'type':{'coding':[{'code':'institutional'}]},'item':null,'billablePeriod':{'start':'"
-            + TODAY
+            + yesterday
             + "'},"
             + "'diagnosis':[{'diagnosisCodeableConcept':{'coding':[{'system':'ICD-10-CM','code':'I10'}]}}],"
             + "'procedure':[{'procedureCodeableConcept':{'coding':[{'system':'urn:oid:"
@@ -122,7 +122,7 @@ class ImportedChartTest {
         feed,
         "MedicationRequest a 'status':'active','medicationCodeableConcept':{'coding':[{'system':'RxNorm','code':'860975'}]}",
         "01 ORU a OBR 3=% 4=33914-3^^LN 7="
-            + TODAY.replace("-", "")
+            + yesterday.replace("-", "")
             + " / OBX 2=ED 3=PDF 5=^AP^PDF^Base64^AAAA 11=F");
 
     assertThat(feed.awaitAdvice("@a").path("cannotAssess").findValuesAsText("reason"))
