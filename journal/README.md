@@ -31,6 +31,7 @@ One entry per design decision: the problem, the options with their measurements,
 
 - [Rule engine](rule-engine.md)
 - [Evaluation that costs what changed](incremental-evaluation.md)
+- [Findings without a read of the chart](blind-findings.md)
 - [Background recomputation](recomputation.md)
 - [Resolving drug codes](terminology.md)
 - [Records that rules do not understand](unknown-records.md)

@@ -166,7 +166,8 @@ abstract sealed class FindingApplication
 
   private MemberStore.Head readHead(FlatState state) {
     return new MemberStore.Head(
-        Objects.requireNonNull(store.readProfile(memberId)), state.toMessage());
+        Objects.requireNonNull(store.loadProfile(memberId, context.systemTime() - 1)),
+        state.toMessage());
   }
 
   Revalidation createRevalidation(FlatState state) {

@@ -40,11 +40,17 @@ public final class Heads {
    */
   private final ByteCache appendTimes;
 
+  private final ProfileCache profiles;
   private final ChangeTimes changeTimes = new ChangeTimes();
 
   public Heads(long cacheBytes) {
     cache = new ByteCache(cacheBytes, 1);
     appendTimes = new ByteCache(cacheBytes / 4, 1);
+    profiles = new ProfileCache(cacheBytes / 4);
+  }
+
+  ProfileCache getProfiles() {
+    return profiles;
   }
 
   public @Nullable Head findHead(byte[] memberKey) {

@@ -53,7 +53,7 @@ public final class MemberStore {
 
   /** Returns null when {@code memberId} is not enrolled. */
   public @Nullable Head getHead(String memberId) {
-    Member member = readProfile(memberId);
+    Member member = Messages.parseNullable(Member.parser(), readProfile(Keys.encode(memberId)));
     if (member == null) {
       return null;
     }
@@ -61,9 +61,31 @@ public final class MemberStore {
     return new Head(member, state == null ? MemberState.getDefaultInstance() : state.toMessage());
   }
 
-  public @Nullable Member readProfile(String memberId) {
-    byte[] profile = reader.get(Table.PROFILES, Keys.encode(memberId));
-    return profile == null ? null : Messages.parse(Member.parser(), profile);
+  /**
+   * Returns and caches the profile of a visited member, or null if it is not enrolled. Every slice
+   * up to {@code committedTime} must be committed.
+   */
+  public @Nullable Member loadProfile(String memberId, long committedTime) {
+    byte[] memberKey = Keys.encode(memberId);
+    byte[] profile = heads.getProfiles().findProfile(memberKey);
+    if (profile == null) {
+      profile = reader.get(Table.PROFILES, memberKey);
+      if (profile != null) {
+        heads.getProfiles().addProfile(memberKey, committedTime, profile);
+      }
+    }
+    return Messages.parseNullable(Member.parser(), profile);
+  }
+
+  private byte @Nullable [] readProfile(byte[] memberKey) {
+    byte[] cached = heads.getProfiles().findProfile(memberKey);
+    return cached != null ? cached : reader.get(Table.PROFILES, memberKey);
+  }
+
+  public void putProfile(Member member, WriteContext context) {
+    byte[] memberKey = Keys.encode(member.getMemberId());
+    heads.getProfiles().recordWrite(memberKey, context.systemTime());
+    context.writer().put(Table.PROFILES, memberKey, member.toByteArray());
   }
 
   public Heads getHeads() {

@@ -6,9 +6,7 @@ import com.cireda.ledger.engine.evaluation.ApplyContext;
 import com.cireda.ledger.engine.evaluation.Evaluator;
 import com.cireda.ledger.engine.evaluation.Imports;
 import com.cireda.ledger.engine.member.MemberStore;
-import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Row;
-import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.timeline.Findings;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.engine.writes.ListIndex;
@@ -108,6 +106,6 @@ final class MemberUpdates {
         evaluator.evaluateChanged(head, timeline, imports, cause, context).state(),
         context);
 
-    context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());
+    store.putProfile(member, context);
   }
 }

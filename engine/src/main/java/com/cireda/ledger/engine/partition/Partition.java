@@ -213,6 +213,7 @@ public final class Partition {
   public void prepareMember(Catalog catalog, long committedTime, String memberId) {
     if (memberCache.isEnabled() && !catalog.getSuspensions().isSuspended(memberId, committedTime)) {
       Environment environment = catalog.getEnvironments().get(committedTime);
+      var _ = store.loadProfile(memberId, committedTime);
       charts.prepareSnapshot(memberId, store.readEvaluation(memberId), environment);
       var _ = cachedCharts.findOrDeriveChart(memberId, environment, committedTime);
     }

@@ -8,9 +8,12 @@ import com.cireda.ledger.engine.rules.RuleInput;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.model.Action;
+import com.cireda.ledger.model.Demographics;
 import com.cireda.ledger.model.Fact;
+import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.Severity;
 import com.cireda.ledger.service.simulation.VisitScenario.Device;
+import com.cireda.ledger.service.transaction.Principal;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,8 +81,27 @@ class VisitCostTest {
     Cost cost = measureSync();
 
     assertThat(cost.ruleIds()).containsExactly("metformin-renal", "refill-gap");
-    assertThat(cost.readBytes()).doesNotContainKey(Table.CHART_SEGMENTS);
+    assertThat(cost.readBytes()).doesNotContainKeys(Table.CHART_SEGMENTS, Table.PROFILES);
     assertThat(cost.readBytes().get(Table.CHARTS)).isLessThan(1000);
+  }
+
+  @Test
+  void aFindingIsEvaluatedOnTheMembersLatestProfile() {
+    device.recordFinding(MEMBER_ID, "statement rx:860975 0");
+    var _ = device.syncActions();
+    var deceased =
+        Demographics.newBuilder().setBirthDate("1966-06-15").setDeceasedAt(scenario.getTime());
+    scenario
+        .ledger
+        .getSetup()
+        .enrollMembers(
+            Principal.ROOT,
+            List.of(Member.newBuilder().setMemberId(MEMBER_ID).setDemographics(deceased).build()));
+    device.recordFinding(MEMBER_ID, "statement local:1 0");
+
+    assertThat(device.syncActions()).containsExactly("APPLIED");
+
+    assertThat(scenario.readAdvice(MEMBER_ID).recommendations()).isEmpty();
   }
 
   @Test
