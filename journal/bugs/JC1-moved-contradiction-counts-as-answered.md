@@ -8,8 +8,8 @@
 
 **Fix:** The contradiction's patient must also have belonged to the package's member at its issue.
 
-**Limit:** The upgrade's check of 0.4.0's decisions has no directory, and compares only the times.
+**Limit:** The upgrade's check of 0.4.0's decisions has no directory. From engine version 6 it takes only an author's own contradiction for answered, which can reopen a few of those decisions needlessly.
 
 **Cost:** None known.
 
-**Test:** `FindingDecisionTest.anAffirmationDoesNotAnswerAContradictionThatALaterMergeAdds`, of which both cases that affirm before the merge were seen failing. `theUpgradeOpensAnAlertWhoseContradictionAMergeAdded` shows the limit, as a known issue.
+**Test:** `FindingDecisionTest.anAffirmationDoesNotAnswerAContradictionThatALaterMergeAdds`, of which both cases that affirm before the merge were seen failing. `theUpgradeOpensAnAlertWhoseContradictionAMergeAdded` covers the upgrade.

@@ -250,6 +250,8 @@ public enum EngineFeature {
   NEGATED_FUTURE_STATEMENTS(6),
   /** More pairs are probable matches, and a member has a count of its possible ones. */
   MATCH_POLICY_2(6),
+  /** In a decision that engine version 4 continued, an affirmation answers only its author. */
+  UNANSWERED_EARLIER_CONTRADICTIONS(6),
   ;
 
   /** The engine version of release 0.1.0, which has none of the features. */

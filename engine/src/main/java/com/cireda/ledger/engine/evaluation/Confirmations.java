@@ -127,10 +127,14 @@ public final class Confirmations {
 
   /**
    * Whether a drug, allergen or value supports {@code later} that {@code earlier} does not cite, or
-   * cites as contradicted.
+   * cites as contradicted. With {@code mayHaveMovedFacts}, a link or merge may have added another
+   * author's contradiction after an affirmation, which therefore does not answer it.
    */
   static boolean hasNewSupport(
-      RecommendationVersion earlier, RecommendationVersion later, RuleBundle rules) {
+      RecommendationVersion earlier,
+      RecommendationVersion later,
+      RuleBundle rules,
+      boolean mayHaveMovedFacts) {
     Set<Fact> cited = collectEvidence(earlier);
     return affirmsContradicted(
             earlier,
@@ -138,7 +142,9 @@ public final class Confirmations {
             RecommendationVersion::getSupportingList,
             _ -> true,
             rules,
-            Confirmations::wasVisible)
+            (other, finding) ->
+                wasVisible(other, finding)
+                    && (!mayHaveMovedFacts || other.getAuthor().equals(finding.getAuthor())))
         || later.getSupportingList().stream()
             .anyMatch(fact -> !cited.contains(fact) && !affirmsAny(fact, cited, rules));
   }

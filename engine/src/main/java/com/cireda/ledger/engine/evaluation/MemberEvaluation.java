@@ -384,7 +384,9 @@ public final class MemberEvaluation {
         && Confirmations.hasNewSupport(
             versionReader.apply(state.toBuilder().setVersion(decidedVersion).build()),
             versionReader.apply(state),
-            environment.rules());
+            environment.rules(),
+            continuation != null
+                && environment.isEnabled(EngineFeature.UNANSWERED_EARLIER_CONTRADICTIONS));
   }
 
   /** A cited fact that is past the limits of a streamed chart has not been replaced. */

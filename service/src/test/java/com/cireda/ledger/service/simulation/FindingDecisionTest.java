@@ -9,7 +9,6 @@ import com.cireda.ledger.service.simulation.VisitScenario.Device;
 import com.cireda.ledger.service.transaction.Principal;
 import com.cireda.ledger.service.view.RecommendationView;
 import com.cireda.ledger.service.view.RecommendationView.Disposition;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -398,7 +397,6 @@ class FindingDecisionTest {
   }
 
   @Test
-  @KnownIssue(value = "JC1", failure = "disposition after the upgrade")
   void theUpgradeOpensAnAlertWhoseContradictionAMergeAdded() {
     visits = new VisitScenario(new ScenarioLedger(4, RuleBundles.readBundledSource()), "a");
     visits.scenario.enrollMember("b");
@@ -414,6 +412,9 @@ class FindingDecisionTest {
     assertThat(tablet.syncActions()).containsOnly("APPLIED");
 
     visits.scenario.cluster.getLog().raiseEngineVersion(5);
+    var _ = tablet.syncActions();
+    assertThat(getDisposition(tablet, "drug-allergy")).isEqualTo(Disposition.DISMISSED);
+    visits.scenario.cluster.getLog().raiseEngineVersion(6);
     var _ = tablet.syncActions();
 
     assertThat(getDisposition(tablet, "drug-allergy"))
