@@ -37,3 +37,24 @@ The slice needs Linux 6.12. This is weaker than the experiment with `SCHED_IDLE`
 See [each design alone](sync-cpu.md#designs-2-3-4-and-8-alone).
 
 A quarter of a thread was too little. In six minutes at 2,100 syncs/s, each node's merges took 0.25 cores, so they ran only when late. Waiting saves little, because each flushed byte is merged once in any case. `7c53d70b` allows half.
+
+## Idle threads only while nothing else competes
+
+Release 0.5.0 moved a gateway's bulk decoding from `SCHED_IDLE` to nice +7, because [other processes starved it](bugs/RC29-recovery-on-starved-cpus.md) and every safepoint waited. That added about 2.7 ms to a storm's median.
+
+| Option | Verdict |
+|---|---|
+| Raise a starved thread's priority | Needs privileges, and a Java watchdog would itself wait at the safepoint. |
+| Leave the idle threads after a slow task | What 0.4.0 did. The first slow task is the damage, and each retry repeats it. |
+| **Use them only if other processes took under a quarter of the node's CPUs in the last 0.2 to 1 s** | Chosen (`CpuContention`). The node's own threads cannot starve them, since those stop at a safepoint or block on the lock. |
+
+The longest pause of a process with two threads of allocating tasks, beside eight busy loops on its four CPUs, in two runs of 6 s:
+
+| Threads | The loops run from the start | They start at once, later |
+|---|---|---|
+| Always idle | 1.9 s, 1.1 s; at most one task ended | 2.8 s, 2.3 s |
+| Nice +7 | 80 ms, 93 ms | 41 ms, 45 ms |
+| By contention | 49 ms, 49 ms | Not measured: other load on that host kept the idle threads unused |
+
+**A risk remains.** A task that is running when other processes suddenly take every CPU pauses the node once, presumably as in the first row. Only processes of the node's own scheduling group can do that,
+so the systemd unit now gives it a group of its own, as a container has. That setting was not tested.

@@ -49,10 +49,28 @@ At 700 syncs/s, writing it after each visit would have been 250 MB/s.
 | All of it, µs | 500 to 520 (830 to 850) | 360 to 440 (520 to 580) |
 
 The smaller state alone cut a write from about 170 µs to 119. Deferring the write saves four fifths of that, and adds the earlier visits' findings again at about 7 µs each.
-A derivation takes 7 ms (65 to 88).
+A derivation took 7 ms (65 to 88). Skipping the terminology for expired facts gave 5.3 ms (53), which is within the host's noise.
 
 The long charts cost more because they show 161 items, not because of their history: `VisitChartTest` counts the bytes that are read and written for equal items.
 What remains is flat. The largest parts are the tail, whose mean size is the 64 KiB between two compactions, encoding new items (16% of the Java time), the columns (11%) and parsing (9%).
+
+In a profile of three nodes at 200 syncs/s, the first version's extensions took 5.3 ms of a sync's 23 above idle, or about 680 µs each.
+
+| Tried on paper | Why not |
+|---|---|
+| Keep each member's last blocks in memory, instead of reading the tail | It saves about 100 µs, but at 700 syncs/s the copies would turn over 300 MB in less time than passes between two visits. |
+| Store the later findings as encoded candidates beside the state | It saves about 60 µs, for a second format. |
+
+## Revisions beside a feed
+
+Beside 4,000 rows/s on 10,800 visited members, 2,000 syncs derived 910 charts. A state could revise only its 16 latest records, and two visits' findings displaced all of a feed's rows.
+Findings and other records now have 16 entries each, and a feed's rows of the last 30 days have up to 64. One node at 40 syncs/s and 500 rows/s then derived 3 charts in about 2,800 syncs, each for a revision with two contents.
+That run had a thirteenth of the rows per member, so the two counts are not a comparison; `VisitChartTest` counts the derivations in the same pattern.
+
+## Overload
+
+In that profile a slice waited 161 ms for an extension thread, and 598 ms in a storm, while its gateway gave up after 100 ms and read the chart. Each chart was thus extended twice.
+A slice that has waited 80 ms is now pushed without charts. Retries for one member also wait for each other's derivation, so one long chart occupies one thread. Neither change was timed.
 
 ## Building ahead
 

@@ -46,12 +46,6 @@ public final class ByteCache {
     return getStripe(hash).get((int) (hash >>> 32), key, retain);
   }
 
-  /** Delays the eviction of the value of {@code key}, if it has one, without returning a copy. */
-  public void retain(byte[] key) {
-    long hash = computeHash(key);
-    getStripe(hash).retain((int) (hash >>> 32), key);
-  }
-
   /**
    * Passes each item that has a value to {@code consumer}, up to {@code maxBytes} of values, and
    * retains that value.
@@ -175,12 +169,6 @@ public final class ByteCache {
         put(hash, key, ByteSpan.of(value));
       }
       return value;
-    }
-
-    synchronized void retain(int hash, byte[] key) {
-      if (current.find(hash, key) == 0) {
-        var _ = get(hash, key, true);
-      }
     }
 
     synchronized void replaceFirstByte(int hash, byte[] key, byte replacement) {

@@ -20,11 +20,7 @@ public record ChartRead(int partition, String holder, long maxHeapBytes, long as
 
   @Override
   public List<Row> execute(KeyValueReader reader) {
-    return loadRows(ChartHandle.open(reader, holder, asOf));
-  }
-
-  /** Returns the answer, given the holder's chart as of {@code asOf}. */
-  public List<Row> loadRows(ChartHandle chart) {
+    ChartHandle chart = ChartHandle.open(reader, holder, asOf);
     long heapBytes = chart.estimateHeapBytes();
     if (heapBytes > maxHeapBytes) {
       return List.of(new Row(ESTIMATE_KEY, Keys.encode(heapBytes)));
