@@ -140,6 +140,9 @@ The machine was a 2.8 GHz Xeon without SHA instructions, with a load average of 
 The middle run was too disturbed to separate the two gains. In its profile, the repeated hashing was 14% of the samples. In the last row the event loops take 2.4 ms,
 against 1.0 on the EPYC machines above.
 
+A higher rate finishes the compilation sooner. With a 3 GiB heap, the same 3 CPUs held 650 syncs/s in the four 15 s phases after the first, at 3.9, 3.3, 3.7 and 4.1 ms a sync, with a
+lateness p99 of 6 to 30 ms and about 1 GiB of heap after a collection. That is 1,730/s per eight cores. **Not shown:** 2,000/s from eight cores, or any such rate against real nodes.
+
 ### Checking findings
 
 Each finding is one step of the member's version automaton, for the rules whose last evaluation read its value sets. A state also has the device whose confirmations
