@@ -53,12 +53,11 @@ class SnapshotScenarioTest {
   }
 
   @Test
-  void lateResultReadsNinetyDaysBeforeItsOwnTime() {
-    scenario.ingestFacts(
-        "m", "d order rx:860975 9; good lab loinc:33914-3 420 value=70; x lab loinc:33914-3 2");
+  void ruleReadsNinetyDaysBeforeAResultThatIsAYearOld() {
+    scenario.ingestFacts("m", "good lab loinc:33914-3 420 value=70; low lab loinc:33914-3 360 value=24");
     assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("none");
     rebuildSnapshots();
-    scenario.ingestFacts("m", "low lab loinc:33914-3 360 value=24");
+    scenario.ingestFacts("m", "d order rx:860975 9");
     assertThat(scenario.formatStanding("m", RULE_ID)).startsWith("1 critical +low +d -good");
   }
 
