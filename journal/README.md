@@ -7,6 +7,7 @@ One entry per design decision: the problem, the options with their measurements,
 
 - [Where the time goes](where-the-time-goes.md)
 - [Where the visit sync's time goes](visit-sync-time.md)
+- [Rule input snapshots, horizons and the member cache](rule-input-snapshots.md)
 - [One commit per sync](one-commit.md)
 - [The sync path](sync-path.md)
 - [Where a sync's CPU time goes](sync-cpu.md)

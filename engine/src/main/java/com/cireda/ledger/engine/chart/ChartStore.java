@@ -52,6 +52,9 @@ public final class ChartStore {
     void recordFacts(HolderFacts group, boolean isEvaluated, boolean isBlind, WriteContext context);
   }
 
+  /** Every visit reads the chart's tail, so findings are sampled more often to keep it short. */
+  private static final int FINDING_SAMPLE_WEIGHT = 4;
+
   private final int partition;
   private final KeyValueReader reader;
   private final ChartWriter chartWriter;
@@ -111,7 +114,7 @@ public final class ChartStore {
 
   /** Whether {@link #appendFindings} reads the chart's tail, to enforce its limits. */
   public boolean isAppendChecked(HolderFacts group, long systemTime) {
-    return chartWriter.isAppendChecked(group.getHolder(), systemTime, group.getBlock().size());
+    return chartWriter.isAppendChecked(group.getHolder(), systemTime, FINDING_SAMPLE_WEIGHT * group.getBlock().size());
   }
 
   /**

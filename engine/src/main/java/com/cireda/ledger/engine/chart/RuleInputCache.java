@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RuleInputCache {
   private static final int MAX_LATER_BYTES = 1 << 20;
   private static final int MAX_SNAPSHOT_BYTES = 16 << 20;
+  private static final int MAX_WRITE_AMPLIFICATION = 32;
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
 
   /**
@@ -173,12 +174,13 @@ public final class RuleInputCache {
     if (chart == null || !chart.tryAddBlocks(blocks)) {
       return null;
     }
+    int rewriteBytes = Math.max(thresholds.rewriteBytes(), snapshot.getSettledRecords().size() / MAX_WRITE_AMPLIFICATION);
     int settleableBytes =
         laterBlocks.length
             + (evaluation.getSystemTime() > snapshot.getEvaluatedAt()
                 ? snapshot.getRecentBytes()
                 : 0);
-    if (reopener.hasRecords() || settleableBytes >= thresholds.rewriteBytes()) {
+    if (reopener.hasRecords() || settleableBytes >= rewriteBytes) {
       writeSnapshot(chart, handle, environment);
     }
     return chart;

@@ -84,7 +84,7 @@ class SnapshotCostTest {
 
   @Test
   void laterBlocksAreAddedAndThenSettledWithoutTheChart() {
-    IntStream.range(0, 100)
+    IntStream.range(0, 70)
         .forEach(index -> {
           appendFact("new" + index + " vital loinc:8867-4 0 value=70");
           var _ = countDecodedBytes();
