@@ -25,7 +25,7 @@ in one process on a busy 2.8 GHz Xeon; one run. The variants ran in this order f
 | The same, without horizons | 388 | 2,536 | 202 KB |
 | No snapshot | 2,089 | 24,118 | 3,700 KB |
 
-Horizons are what makes the cost nearly independent of the length. Decoding by set gains little beside them: about 50 µs, and 80 µs at 12,000 facts, in the evaluation itself, and a quarter of the allocation.
+Horizons are what makes the cost nearly independent of the length. Decoding by set gains little beside them: about 50 µs in the evaluation itself, 100 µs at 12,000 facts, and a quarter of the allocation.
 It matters for sets that stay whole. What still grows is the table of record ids, 7 bytes per fact on average.
 
 Of the 300 µs, 60 read the chart's tail, 55 read the snapshot, 105 add later blocks and rewrite, and 80 evaluate. A rewrite after 2, 6 and 12 KB of later blocks gave 293, 294 and 368 µs; it is now 4 KiB.
@@ -67,6 +67,8 @@ The next largest cost was the rewrite, 6.5 to 8.8% of all samples, because it de
 
 `HorizonTest` compares assessments with and without expired facts, for the bundled rules and for random expressions. `SnapshotPropertiesTest` compares all rows of three simulated nodes, of which one keeps no snapshots and one loses them or gets old ones back.
 Planted faults made them fail: no margin before an anchor together with no cited facts, no `FACT_HORIZONS`, and a reopened record that kept its old fact.
+
+`visit-chaos` ran on three nodes at 6 syncs/s, with `memberCacheMiB` 0 on one and flipped bytes in the cache of another: 24,330 findings, no violation and no divergence.
 
 ## What remains
 

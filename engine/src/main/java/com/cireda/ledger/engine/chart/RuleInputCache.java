@@ -62,7 +62,7 @@ public final class RuleInputCache {
       Environment environment,
       boolean isVisited,
       Function<RelevantChart, T> reader) {
-    if (!admitsChart(handle, evaluation, environment)) {
+    if (Triggers.needsAllRecords(evaluation, environment) || !admitsChart(handle, environment)) {
       return Optional.empty();
     }
     Lookup lookup = findSnapshot(handle, evaluation, environment);
@@ -77,9 +77,9 @@ public final class RuleInputCache {
     return Optional.of(rebuildSnapshot(handle, environment, reader));
   }
 
-  /** Leaves the member with a snapshot from which its next evaluation has little to add. */
+  /** Writes a snapshot if that is due, also for rules that have not evaluated the member yet. */
   void prepareSnapshot(ChartHandle handle, Evaluation evaluation, Environment environment) {
-    if (!admitsChart(handle, evaluation, environment)) {
+    if (evaluation.getHasUnreadEvidence() || !admitsChart(handle, environment)) {
       return;
     }
     Lookup lookup = findSnapshot(handle, evaluation, environment);
@@ -99,10 +99,9 @@ public final class RuleInputCache {
                     != null);
   }
 
-  private boolean admitsChart(ChartHandle handle, Evaluation evaluation, Environment environment) {
+  private boolean admitsChart(ChartHandle handle, Environment environment) {
     return cache.isEnabled()
         && environment.isEnabled(EngineFeature.FACT_HORIZONS)
-        && !Triggers.needsAllRecords(evaluation, environment)
         && !handle.hasLargeLegacyChart()
         && handle.estimateHeapBytes() > thresholds.visitedChartHeapBytes();
   }

@@ -1,5 +1,8 @@
 package com.cireda.ledger.service.simulation;
 
+import com.cireda.ledger.engine.storage.MemberCache;
+import com.cireda.ledger.engine.rules.RuleBundles;
+import static com.cireda.ledger.service.transaction.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -61,9 +64,27 @@ class SnapshotScenarioTest {
     assertThat(scenario.formatStanding("m", RULE_ID)).startsWith("1 critical +low +d -good");
   }
 
+  @Test
+  void snapshotIsPreparedBeforeNewRulesHaveEvaluatedTheMember() {
+    scenario.ingestFacts("m", "low lab loinc:33914-3 360 value=24");
+    assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("none");
+    scenario.ledger.getRules().activateBundle(ROOT, RuleBundles.readBundledSource() + "# Edited\n");
+    rebuildSnapshots();
+    assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("none");
+    SimulatedNode node = scenario.cluster.getNodes().getLast();
+    assertThat(
+            node.getReplica(node.getCatalog().getPartition("m"))
+                .getMemberCache()
+                .findEntry(MemberCache.Kind.RULE_INPUT, "m", Long.MAX_VALUE))
+        .isNotNull();
+    scenario.ingestFacts("m", "d order rx:860975 9");
+    assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("1 critical +low +d");
+  }
+
   private void rebuildSnapshots() {
     for (SimulatedNode node : scenario.cluster.getNodes()) {
       SimulatedReplica replica = node.getReplica(node.getCatalog().getPartition("m"));
+      node.advanceCatalog(scenario.cluster.getLastPosition().index());
       replica.advanceTo(scenario.cluster.getLastPosition().index());
       replica.getMemberCache().clear();
       replica.loadHead("m");
