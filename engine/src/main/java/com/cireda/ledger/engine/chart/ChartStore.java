@@ -114,7 +114,8 @@ public final class ChartStore {
 
   /** Whether {@link #appendFindings} reads the chart's tail, to enforce its limits. */
   public boolean isAppendChecked(HolderFacts group, long systemTime) {
-    return chartWriter.isAppendChecked(group.getHolder(), systemTime, FINDING_SAMPLE_WEIGHT * group.getBlock().size());
+    return chartWriter.isAppendChecked(
+        group.getHolder(), systemTime, FINDING_SAMPLE_WEIGHT * group.getBlock().size());
   }
 
   /**

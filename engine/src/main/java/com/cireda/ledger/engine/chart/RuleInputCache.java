@@ -173,7 +173,10 @@ public final class RuleInputCache {
     if (chart == null || !chart.tryAddBlocks(blocks)) {
       return null;
     }
-    int rewriteBytes = Math.max(thresholds.rewriteBytes(), snapshot.getSettledRecords().size() / MAX_WRITE_AMPLIFICATION);
+    int rewriteBytes =
+        Math.max(
+            thresholds.rewriteBytes(),
+            snapshot.getSettledRecords().size() / MAX_WRITE_AMPLIFICATION);
     int settleableBytes =
         laterBlocks.length
             + (evaluation.getSystemTime() > snapshot.getEvaluatedAt()

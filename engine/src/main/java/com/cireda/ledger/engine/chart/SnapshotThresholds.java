@@ -7,7 +7,8 @@ import com.cireda.ledger.engine.timeline.ChartMemory;
  *
  * @param visitedChartHeapBytes a visited member's chart gets one above this estimate
  * @param otherChartHeapBytes any other chart gets one above this estimate, when it is evaluated
- * @param rewriteBytes one is replaced once its readers parse at least this many bytes of later facts
+ * @param rewriteBytes one is replaced once its readers parse at least this many bytes of later
+ *     facts
  */
 public record SnapshotThresholds(
     long visitedChartHeapBytes, long otherChartHeapBytes, int rewriteBytes) {

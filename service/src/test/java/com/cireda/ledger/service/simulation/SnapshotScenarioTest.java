@@ -1,10 +1,10 @@
 package com.cireda.ledger.service.simulation;
 
-import com.cireda.ledger.engine.storage.MemberCache;
-import com.cireda.ledger.engine.rules.RuleBundles;
 import static com.cireda.ledger.service.transaction.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.engine.rules.RuleBundles;
+import com.cireda.ledger.engine.storage.MemberCache;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,7 +57,8 @@ class SnapshotScenarioTest {
 
   @Test
   void ruleReadsNinetyDaysBeforeAResultThatIsAYearOld() {
-    scenario.ingestFacts("m", "good lab loinc:33914-3 420 value=70; low lab loinc:33914-3 360 value=24");
+    scenario.ingestFacts(
+        "m", "good lab loinc:33914-3 420 value=70; low lab loinc:33914-3 360 value=24");
     assertThat(scenario.formatStanding("m", RULE_ID)).isEqualTo("none");
     rebuildSnapshots();
     scenario.ingestFacts("m", "d order rx:860975 9");
