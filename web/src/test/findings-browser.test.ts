@@ -234,7 +234,7 @@ describe("a visit's findings", { concurrency: 2 }, () => {
   });
 
   test("a confidential record has its label on the tablet and in the console", async (context) => {
-    const { tablet, id, sendFacts, syncTablet } = await openVisit(context, "Medications");
+    const { tablet, id, callApi, sendFacts, syncTablet } = await openVisit(context, "Medications");
     const securityLabels = ["42CFRPart2", "R"];
     await sendFacts("pharmacy", { ...createFill("351266", "Buprenorphine"), securityLabels });
     await syncTablet();
@@ -242,6 +242,9 @@ describe("a visit's findings", { concurrency: 2 }, () => {
 
     await waitForText(tablet.getByRole("region", { name: "Buprenorphine" }), label);
     await checkLayout(tablet, "tablet-confidential");
+    await waitForSync(tablet, () => answerDrug(tablet, "Buprenorphine", "Taking"));
+    const { facts } = await callApi<Schemas["FactPage"]>(`/v1/members/${id}/facts`);
+    assert.deepEqual(facts.find(({ author }) => author)?.securityLabels, securityLabels);
     const page = await openConsole(context, browser, "auditor", `members/${id}`);
     await waitForText(page.getByRole("region", { name: "Timeline" }), label);
     await checkLayout(page, "console-confidential");

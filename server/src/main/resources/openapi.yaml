@@ -2996,6 +2996,7 @@ components:
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
         otherCodings: {type: array, items: {type: object, required: [system, code], properties: {system: {type: string}, code: {type: string}, display: {type: string}}}}
+        securityLabels: {type: array, maxItems: 32, items: {type: string}, description: "Repeat those of the chart's items that the finding is about."}
         author: {type: string, description: Only in the review of a split.}
     Verdict:
       type: object

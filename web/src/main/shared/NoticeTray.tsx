@@ -29,8 +29,8 @@ export function NoticeTray({ children }: { children?: ComponentChildren }) {
     <details id={TRAY_ID} class="notice-tray">
       <summary>Notices</summary>
       <div class="stack" ref={content}>
-        {children}
         <div id={DISPLACED_ID} />
+        {children}
       </div>
     </details>
   );

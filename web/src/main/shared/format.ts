@@ -40,11 +40,11 @@ export function formatDuration(durationMs: number): string {
   return match ? formatCount(Math.floor(durationMs / match[1]), match[0]) : "under a minute";
 }
 
-/** Formats whole hours, such as PT48H, in words. Any other ISO 8601 duration stays as it is. */
+/** Formats whole hours or minutes, such as PT48H, in words. Any other ISO 8601 duration stays as it is. */
 export function formatIsoDuration(duration: string): string {
   const hours = Number(/^PT(\d+)H$/.exec(duration)?.[1]);
   if (Number.isNaN(hours)) {
-    return duration;
+    return duration.replace(/^PT(\d+)M$/, (_, minutes) => formatCount(Number(minutes), "minute"));
   }
   return hours > 48 && hours % 24 === 0
     ? formatCount(hours / 24, "day")

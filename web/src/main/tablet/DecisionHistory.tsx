@@ -68,6 +68,8 @@ export function DecisionHistory(props: NoticeProps) {
                 <Badge tone="critical">Needs a recheck</Badge> {explainUndermining(notice)}
                 <FactChanges {...notice.facts} />
               </>
+            ) : result && !action.kind && result.reason === "invalid" ? (
+              <Badge tone="critical">Lost in a restore</Badge>
             ) : result ? (
               <VerdictText verdict={result} />
             ) : (

@@ -239,6 +239,8 @@ export function DrugAnswer({
         await recorder.retractFinding(finding);
       }
     }
+    // The answer reveals as much as the records that it is about.
+    const labels = [...new Set(group.flatMap(({ securityLabels = [] }) => securityLabels))];
     await recorder.recordFindings(
       listAnswerSubjects(group, clinicianId, negated).map((item) => ({
         type: "medicationStatement",
@@ -247,6 +249,7 @@ export function DrugAnswer({
         display: formatFactName(item),
         otherCodings: item.otherCodings,
         qualifiers: item.qualifiers?.filter((name) => name === "topical" || name === "mixture"),
+        securityLabels: labels.length > 0 ? labels : undefined,
         negated,
       })),
     );

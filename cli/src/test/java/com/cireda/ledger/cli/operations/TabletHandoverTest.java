@@ -147,6 +147,17 @@ class TabletHandoverTest {
     assertThat(listAllergies()).isEmpty();
   }
 
+  @Test
+  void aFindingKeepsItsSecurityLabels() {
+    var allergy = Finding.ofAllergy(new Coding("urn:cireda:text", "methadone", "Methadone"));
+    tablet.recordFinding(
+        tablet.getPackages().getFirst().payload(), allergy.withSecurityLabels(List.of("R")));
+
+    tablet.sync();
+
+    assertThat(listAllergies().getFirst().securityLabels()).containsExactly("R");
+  }
+
   private List<Recommendation.Evidence> listAllergies() {
     return tablet.getPackages().getFirst().payload().chart().allergies().items().stream()
         .map(Chart.Item::fact)

@@ -2,6 +2,7 @@ package com.cireda.ledger.client.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param type vital, allergy or medicationStatement
  * @param validFrom null for the time at which it is recorded
  * @param recordId only in a retraction, the id of the finding that it withdraws
+ * @param securityLabels those of the chart's item that it is about, or null
  */
 public record Finding(
     String type,
@@ -22,7 +24,22 @@ public record Finding(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean negated,
     @Nullable Instant validFrom,
     @Nullable Instant validTo,
-    @Nullable String recordId) {
+    @Nullable String recordId,
+    @Nullable List<String> securityLabels) {
+  public Finding(
+      String type,
+      String system,
+      String code,
+      @Nullable String display,
+      @Nullable Double value,
+      @Nullable String unit,
+      boolean negated,
+      @Nullable Instant validFrom,
+      @Nullable Instant validTo,
+      @Nullable String recordId) {
+    this(type, system, code, display, value, unit, negated, validFrom, validTo, recordId, null);
+  }
+
   public Finding(
       String type,
       String system,
@@ -97,7 +114,23 @@ public record Finding(
   }
 
   public Finding withRecordId(String id) {
-    return new Finding(type, system, code, display, value, unit, negated, validFrom, validTo, id);
+    return new Finding(
+        type, system, code, display, value, unit, negated, validFrom, validTo, id, securityLabels);
+  }
+
+  public Finding withSecurityLabels(List<String> labels) {
+    return new Finding(
+        type,
+        system,
+        code,
+        display,
+        value,
+        unit,
+        negated,
+        validFrom,
+        validTo,
+        recordId,
+        List.copyOf(labels));
   }
 
   /** Returns this finding with {@code time} as its start, unless it has one. */
@@ -112,6 +145,7 @@ public record Finding(
         negated,
         Objects.requireNonNullElse(validFrom, time),
         validTo,
-        recordId);
+        recordId,
+        securityLabels);
   }
 }

@@ -33,6 +33,7 @@ public final class FindingJson {
           "daysSupply",
           "directions",
           "prescriber",
+          "securityLabels",
           "status",
           "recordId");
   private static final Set<Fact.Type> TYPES =
