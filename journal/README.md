@@ -52,7 +52,7 @@ One entry per design decision: the problem, the options with their measurements,
 - [References by identifier, and codes that change a fact's meaning](fhir-meaning.md)
 - [Files that may be incomplete](file-completeness.md)
 - [Listener sessions limit the watermark](listener-sessions.md)
-- [The public samples under 0.3.0 and 0.4.0](sample-comparison.md)
+- [The public samples under each release](sample-comparison.md)
 
 ## Identity
 

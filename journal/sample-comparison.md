@@ -1,4 +1,4 @@
-# The public samples under 0.3.0 and 0.4.0
+# The public samples under each release
 
 **Question.** Release 0.4.0 disputes what 0.3.0 guessed. Does that change or flag ordinary input?
 
@@ -42,3 +42,23 @@ This run counted every listed member, which gives 11 for HL7 and 30 in all, in b
 | 1,745 orders gain `prescriber`, and 83 `directions` | They are now read for the chart. |
 | One condition gains the qualifier `admitting` | The diagnosis type is now read. |
 | The disputed visit has a `validTo` | Its own id has the discharged reading; the additional fact is the open one. |
+
+## Releases 0.5.0 and 0.6.0
+
+A model repeated the method on one node, at 5f222b59 and at 95a8531a. It then upgraded the node of 0.5.0 and imported the same files again.
+
+| | 0.5.0 | 0.6.0 | Upgraded, and imported again |
+|---|---|---|---|
+| Quarantine items | 1 | 1 | 1 |
+| Members with `cannotAssess` | 1 | 1 | 1 |
+| Stale members | 0 | 0 | 0 |
+| Recommendations | 4 | 4 | 4 |
+| Effective facts of FHIR and RIF | 4,997 | 4,997 | 4,997 |
+| Effective facts of HL7 | 24 | 24 | 24 |
+
+The script missed one HL7 member, whose id has a space. The item is the dispute above. The last two columns have equal facts, apart from revisions and system times.
+They differ from the first in the qualifiers and starts of encounters' diagnoses, the label `VIP` from PV1-16, and the comments on one patient.
+
+The samples have few versions of a record, so the feed tests' histories were imported too: 707 messages and resources, all with labels, and many with coded units or a comment after PID.
+Release 0.5.0 gave 362 facts and 78 items. The upgrade and a repeated import gave 369 and 82, and a further repeat changed nothing. Every fact had its label and unit.
+Each new fact and item belongs to a case of a fixed bug. A first run found five disputed or reissued results that kept their earlier reading, one of them doubled; `CompletedRecords` now completes those.

@@ -21,4 +21,4 @@ No earlier entry has a label, so none of this needs an engine feature.
 
 **Check.** `RecordHistoriesTest` imports its histories with labels, also after an import without them. Facts and items must be as expected, and every fact labelled.
 
-**Limits.** A label restricts nobody yet. A Patient's label reaches only the resources of the same import. A finding that confirms a labelled item has no label.
+**Limits.** A label restricts nobody yet. A Patient's label reaches only the resources of the same import. A finding that confirms a labelled item has no label, nor has the worklist's summary.

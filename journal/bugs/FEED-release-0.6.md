@@ -25,7 +25,7 @@ Models found them, in an audit, a new user's trial and earlier tests. The entrie
 | HB2, HB3 | The chart orders components by their numbers, and lists no claim's procedure as a condition. | | `ImportedChartTest` |
 | PUB2 | A result has the NTE segments of its patient, ORC and specimen. | | `Hl7ResultTextsTest` |
 | PUB3 | OMP and ORM are read like RDE. | | `record-histories.txt` |
-| FEED15 | An event that follows its message only in the source's zone is flagged. The zone UTC is the setting that ends this. | Messages about older events stay unflagged. | `UtcMessageTest` |
+| FEED15 | An event that follows its message in the source's zone, and is nearer to it in UTC, is flagged. Without the second condition, a zone that is wrong by an hour was taken for UTC. The zone UTC is the setting that ends this. | Messages about older events stay unflagged. | `UtcMessageTest` |
 | TW4 | Delimited claims are compared with the file's time and the watermark. | | `UnorderedVersionTest` |
 | QV1 | An order whose rows end before its stored end is disputed. | | `HeldOrderTest` |
 

@@ -3423,6 +3423,7 @@ components:
         version: {type: integer, description: "For action.applied, the version that has the decision, which the device's findings may have raised."}
         severity: {$ref: "#/components/schemas/Severity"}
         summary: {type: string}
+        securityLabels: {type: array, items: {type: string}, description: "Those of the issued version's evidence, if it has any."}
         decision: {$ref: "#/components/schemas/Decision", description: "One that the issued version already has."}
         withdrawalCauses: {type: array, items: {$ref: "#/components/schemas/Cause"}}
         actionId: {type: string, description: "Shared by all events of one action."}

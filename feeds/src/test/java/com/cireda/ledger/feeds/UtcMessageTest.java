@@ -37,13 +37,13 @@ class UtcMessageTest {
         .singleElement()
         .asString()
         .contains("OBR-7", "give the source the zone UTC");
-    assertThat(translateText(MESSAGE.formatted("0900")).errors()).isEmpty();
+    assertThat(translateText(MESSAGE.formatted("1000")).errors()).isEmpty();
   }
 
   @Test
   void theResultsOfOneSenderKeepTheirOrder() throws IOException {
-    String earlier = translateText(MESSAGE.formatted("0800")).getSingleEffective().validFrom();
-    String later = translateText(MESSAGE.formatted("1000")).observations().getFirst().validFrom();
+    String earlier = translateText(MESSAGE.formatted("1000")).getSingleEffective().validFrom();
+    String later = translateText(MESSAGE.formatted("1400")).observations().getFirst().validFrom();
 
     assertThat(earlier).as("time of the earlier draw").isLessThan(later);
   }

@@ -8,6 +8,7 @@ import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
+import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.Tablet;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -56,7 +57,8 @@ class ImportedChartTest {
           .contains(labels);
     }
     assertThat(feed.readFactField("@a", "contradicted")).containsExactly("", "");
-    MemberPackage held = downloadPackage();
+    Tablet tablet = syncTablet();
+    MemberPackage held = tablet.getPackages().getFirst().payload();
     assertThat(held.chart().results().items())
         .singleElement()
         .extracting(item -> item.fact().securityLabels())
@@ -75,6 +77,21 @@ class ImportedChartTest {
             .asText();
     assertThat(Json.MAPPER.readTree(payload).at("/chart/results/items/0/securityLabels"))
         .hasToString(labels);
+
+    Recommendation alert =
+        held.recommendations().stream()
+            .filter(item -> item.ruleId().startsWith("metformin"))
+            .findFirst()
+            .orElseThrow();
+    tablet.recordDecision(held, alert, Decision.of("accept"));
+    tablet.sync();
+    List<JsonNode> events =
+        feed.admin.getAllPages(
+            "/v1/events?memberId=%sa&sourceId=%1$s".formatted(feed.sourceId), "events");
+    assertThat(events).map(event -> event.path("securityLabels").toString()).contains(labels);
+    assertThat(events)
+        .map(event -> event.at("/task/meta/security").findValuesAsText("code"))
+        .contains(List.of("42CFRPart2", "R"));
   }
 
   @Test
@@ -130,8 +147,12 @@ class ImportedChartTest {
     assertThat(downloadPackage().chart().results().items()).hasSize(1);
   }
 
-  /** The Java tablet uses the compact representation. */
   private MemberPackage downloadPackage() {
+    return syncTablet().getPackages().getFirst().payload();
+  }
+
+  /** The Java tablet uses the compact representation. */
+  private Tablet syncTablet() {
     String deviceId = feed.sourceId;
     var client =
         new DeviceClient(feed.transport, deviceId, feed.admin.registerDevice(deviceId, deviceId));
@@ -152,6 +173,6 @@ class ImportedChartTest {
                     now.plusSeconds(3600).toString()))));
     var tablet = new Tablet(client, new MemoryTabletStorage(), InstantSource.system());
     tablet.sync();
-    return tablet.getPackages().getFirst().payload();
+    return tablet;
   }
 }

@@ -9,7 +9,9 @@ import com.cireda.ledger.model.MemberStateOrBuilder;
 import com.cireda.ledger.model.RecommendationState;
 import com.cireda.ledger.model.RecommendationVersion;
 import com.cireda.ledger.model.Severity;
+import com.google.common.collect.Iterables;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +101,17 @@ public final class Recommendations {
             .anyMatch(fact -> Timeline.isFrom(fact, identifiers));
   }
 
-  /** Returns {@code version} without its watermarks and its evidence, which can take megabytes. */
+  /**
+   * Returns {@code version} without its watermarks and its evidence, which can take megabytes. Its
+   * summary reveals that evidence, so it has the security labels.
+   */
   public static RecommendationVersion removeEvidence(RecommendationVersion version) {
+    var labels = new TreeSet<>(version.getSecurityLabelsList());
+    Iterables.concat(version.getSupportingList(), version.getContradictingList())
+        .forEach(fact -> labels.addAll(fact.getSecurityLabelsList()));
     return version.toBuilder()
+        .clearSecurityLabels()
+        .addAllSecurityLabels(labels)
         .clearSupporting()
         .clearContradicting()
         .clearCodeNames()

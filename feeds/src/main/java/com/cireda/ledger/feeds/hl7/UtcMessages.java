@@ -34,17 +34,21 @@ final class UtcMessages {
 
   private UtcMessages() {}
 
-  /** Describes a time that follows its message in the source's zone, but would not in UTC. */
+  /** Describes a time that follows its message in the source's zone, and is nearer to it in UTC. */
   static Optional<String> findZoneError(List<Hl7Segment> segments) {
     Hl7Segment header = segments.getFirst();
     if (!header.hasOffset(7) || header.hasNonZeroOffset(7)) {
       return Optional.empty();
     }
-    Instant latest = readTime(header, 7, ZoneOffset.UTC).plus(CLOCK_SKEW_MAX);
+    Instant sentAt = readTime(header, 7, ZoneOffset.UTC);
     for (Hl7Segment segment : segments) {
       for (int field : PAST_FIELDS_BY_SEGMENT.getOrDefault(segment.name(), List.of())) {
-        if (readTime(segment, field, segment.zone()).isAfter(latest)
-            && !readTime(segment, field, ZoneOffset.UTC).isAfter(latest)) {
+        Duration lead = Duration.between(sentAt, readTime(segment, field, segment.zone()));
+        if (lead.compareTo(CLOCK_SKEW_MAX) > 0
+            && Duration.between(sentAt, readTime(segment, field, ZoneOffset.UTC))
+                    .abs()
+                    .compareTo(lead)
+                < 0) {
           return Optional.of(
               "%s-%d was read in the source's zone %s, in which it follows MSH-7; if the sender means UTC, give the source the zone UTC and import its messages again"
                   .formatted(segment.name(), field, segment.zone()));
@@ -54,16 +58,16 @@ final class UtcMessages {
     return Optional.empty();
   }
 
-  /** Returns {@link Instant#MIN} unless the field has a valid time of day. */
+  /** Returns the epoch unless the field has a valid time of day. */
   private static Instant readTime(Hl7Segment segment, int field, @Nullable ZoneId zone) {
     try {
       return new Hl7Segment(segment.name(), segment.segment(), zone)
           .findTime(field)
           .filter(time -> !Times.isPartialDate(time))
           .map(Instant::parse)
-          .orElse(Instant.MIN);
+          .orElse(Instant.EPOCH);
     } catch (InvalidRecordException _) {
-      return Instant.MIN; // The translation of its segment reports it.
+      return Instant.EPOCH; // The translation of its segment reports it.
     }
   }
 }

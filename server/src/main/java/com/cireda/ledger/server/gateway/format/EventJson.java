@@ -49,6 +49,10 @@ public final class EventJson {
         writeVersionId(json, VersionId.of(issued.version()));
         json.put("severity", issued.version().getSeverity());
         json.put("summary", issued.version().getSummary());
+        List<String> labels = issued.version().getSecurityLabelsList();
+        if (!labels.isEmpty()) {
+          json.putStrings("securityLabels", labels);
+        }
         if (issued.decision() != null) {
           json.putObjectOrNull("decision", issued.decision(), ActionJson::writeDecision);
         }

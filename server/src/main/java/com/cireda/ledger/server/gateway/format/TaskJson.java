@@ -36,6 +36,11 @@ final class TaskJson {
     Action.Kind laterDecision = acceptance.laterDecision();
     json.put("resourceType", "Task");
     json.put("id", EventJson.formatActionId(action));
+    List<String> labels = accepted.getSecurityLabelsList();
+    if (!labels.isEmpty()) {
+      json.putObject(
+          "meta", _ -> json.putObjects("security", labels, TaskJson::writeSecurityLabel));
+    }
     json.putObjects(
         "identifier",
         List.of(EventJson.formatActionId(action)),
@@ -91,6 +96,14 @@ final class TaskJson {
       json.putObjects(
           "note", List.of(note), (_, text) -> json.put("text", Texts.escapeMarkdown(text)));
     }
+  }
+
+  /** A fact keeps only the code of a label, whose system is known for the two restricted levels. */
+  private static void writeSecurityLabel(JsonWriter json, String label) throws IOException {
+    if (label.equals("R") || label.equals("V")) {
+      json.put("system", "http://terminology.hl7.org/CodeSystem/v3-Confidentiality");
+    }
+    json.put("code", label);
   }
 
   private static void writeStatus(JsonWriter json, String status, String reason)
