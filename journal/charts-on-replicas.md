@@ -70,7 +70,10 @@ That run had a thirteenth of the rows per member, so the two counts are not a co
 ## Overload
 
 In that profile a slice waited 161 ms for an extension thread, and 598 ms in a storm, while its gateway gave up after 100 ms and read the chart. Each chart was thus extended twice.
-A slice that has waited 80 ms is now pushed without charts. Retries for one member also wait for each other's derivation, so one long chart occupies one thread. Neither change was timed.
+A slice that has waited 80 ms is now pushed without charts. Retries for one member also wait for each other's derivation, so one long chart occupies one thread.
+
+At 350 syncs/s, hedges then caused 748 derivations: the second attempt saved a state as of its own time, which the first attempt's late read could not use. A state is now saved as of its last block.
+None of these three changes was timed by itself.
 
 ## Building ahead
 

@@ -16,6 +16,7 @@ import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.ChartCheckpoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -83,20 +84,24 @@ public final class CachedCharts {
     if (added.isEmpty() && base.listExpiredSections(asOf).isEmpty()) {
       return base.getChart();
     }
+    Supplier<@Nullable RecordFilter> spilled = () -> findSpilledFilter(memberId, base);
+    long changedAt = added.isEmpty() ? asOf : added.getLast().getSystemTime();
+    // A state as of its last block also answers an earlier attempt of a hedged sync.
     ChartSummarizer summarizer =
-        ChartSummarizer.extendChart(
-            base, added, () -> findSpilledFilter(memberId, base), environment, asOf);
+        ChartSummarizer.extendChart(base, added, spilled, environment, changedAt);
     if (summarizer == null) {
       return null;
     }
     // A sync with findings is probably followed by another, which could not copy this chart.
-    if (later.length <= maxUnsavedBytes
-        && !added.isEmpty()
-        && added.getLast().getSystemTime() == asOf) {
+    if (later.length <= maxUnsavedBytes && !added.isEmpty() && changedAt == asOf) {
       return summarizer.buildChart();
     }
     ChartState extended = summarizer.buildState();
-    return tryPutState(memberId, extended) ? extended.getChart() : null;
+    if (!extended.listExpiredSections(asOf).isEmpty()) {
+      summarizer = ChartSummarizer.extendChart(base, added, spilled, environment, asOf);
+      extended = summarizer == null ? null : summarizer.buildState();
+    }
+    return extended != null && tryPutState(memberId, extended) ? extended.getChart() : null;
   }
 
   /** Derives the chart, which may take seconds and wait for memory. */

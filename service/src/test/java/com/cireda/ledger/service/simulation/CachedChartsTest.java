@@ -11,6 +11,7 @@ import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.summary.CachedCharts;
 import com.cireda.ledger.engine.summary.ChartSection;
 import com.cireda.ledger.engine.summary.ChartSummary;
+import com.cireda.ledger.engine.summary.EncodedChart;
 import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.FindingMarkers;
 import com.cireda.ledger.engine.timeline.Findings;
@@ -28,7 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The rare blocks after which a long chart's cached state must not simply be extended. */
+/** The rare cases that decide whether a long chart's cached state can be extended. */
 class CachedChartsTest {
   private static final long CACHED_AT = FactNotation.NOW;
   private static final Environment ENVIRONMENT =
@@ -87,6 +88,18 @@ class CachedChartsTest {
     store.commit();
 
     assertThat(readVitals()).isEmpty();
+  }
+
+  @Test
+  void aHedgedSyncLeavesAStateThatAnswersItsFirstAttempt() {
+    var _ = charts.deriveChart("m", ENVIRONMENT, CACHED_AT);
+    appendBlock(CACHED_AT + 1, createFinding(CACHED_AT));
+
+    EncodedChart hedged = charts.findChart("m", ENVIRONMENT, CACHED_AT + 2);
+
+    assertThat(charts.findChart("m", ENVIRONMENT, CACHED_AT + 1))
+        .extracting(EncodedChart::toRow)
+        .isEqualTo(hedged.toRow());
   }
 
   private static Fact createFinding(long issuedAt) {
