@@ -34,4 +34,4 @@ The time of an append that compacted nothing is exact until the next append, so 
 `RenewalTest` compares the held packages with a first download after each of 640 random syncs, and requires one entry for each. I disabled six conditions in turn. Five
 failed at once. The comparison of unknown records survived, because the test had no recomputation and a pending member is always issued again; it now evaluates members in between, and has a case for that condition.
 
-The timings are with those of [the visit sync](visit-sync.md).
+The timings are with those of [the visit sync](visit-sync-time.md).
