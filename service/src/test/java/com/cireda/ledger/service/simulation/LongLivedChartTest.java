@@ -4,6 +4,7 @@ import static com.cireda.ledger.service.transaction.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.engine.rules.FactNotation;
+import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.engine.timeline.ChartLimits;
 import com.cireda.ledger.engine.timeline.ChartRecords;
 import com.cireda.ledger.engine.timeline.RecordHistory;
@@ -18,10 +19,12 @@ import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.Advice;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,16 @@ class LongLivedChartTest {
   void enrollMember() {
     scenario.enrollMember("m");
     scenario.ingestFacts("m", "h condition icd:I50.9 900; d order rx:860975 900");
+  }
+
+  /** The first node keeps no snapshots, which a rollover or a limit must not change. */
+  @AfterEach
+  void assertNodesAgreeOnEvaluations() {
+    List<SimulatedNode> nodes = scenario.cluster.getNodes();
+    for (Table table : List.of(Table.EVALUATIONS, Table.VERSIONS, Table.EVENTS)) {
+      List<ByteString> expected = listValues(nodes.getFirst(), table);
+      nodes.forEach(node -> assertThat(listValues(node, table)).isEqualTo(expected));
+    }
   }
 
   @Test
@@ -237,6 +250,12 @@ class LongLivedChartTest {
         .commitChange(
             ROOT,
             change.setChangeId(intoId).setFromMemberId(fromId).setIntoMemberId(intoId).build());
+  }
+
+  private List<ByteString> listValues(SimulatedNode node, Table table) {
+    SimulatedReplica replica = node.getReplica(node.getCatalog().getPartition("m"));
+    replica.advanceTo(scenario.cluster.getLastPosition().index());
+    return replica.getStore().getRows(table).values().stream().map(ByteString::copyFrom).toList();
   }
 
   private Snapshot readSnapshot() {
