@@ -105,6 +105,7 @@ feeds:
     concurrency: 32           # Requests in flight per load machine.
     workerCount: 1            # Processes per load machine.
     warmupSeconds: 0          # Further rows, at most 8,000 a second, while the devices prepare.
+    warmupRowsPerSecond: 0    # Further rows during syncs.warmupSeconds.
     mix:
       kinds: [claims]
       visitedShare: 0.2
@@ -120,6 +121,7 @@ feeds:
     concurrency: 32
     workerCount: 1
     warmupSeconds: 0
+    warmupRowsPerSecond: 0
     mix:
       kinds: [lab, pharmacy, clinic, claims]
       visitedShare: 0.2

@@ -2,6 +2,6 @@
 extends: visit-storm
 syncs: {perSecond: 700, seconds: 360, feedAloneSeconds: 20, hasColdMembers: false}
 feeds:
-  backfill: {rowCount: 0, warmupSeconds: 0}
+  backfill: {rowCount: 0}
   live: {rowsPerSecond: 20000}
 search: {enabled: true}

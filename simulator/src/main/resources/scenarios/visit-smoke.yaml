@@ -23,6 +23,6 @@ syncs:
   visit: {retractionShare: 0.3}
 clientFaults: {lostReplyShare: 0.1, resendShare: 0.1}
 feeds:
-  backfill: {rowCount: 1000, batchRowCount: 100, concurrency: 2, warmupSeconds: 0}
+  backfill: {rowCount: 1000, batchRowCount: 100, concurrency: 2, warmupRowsPerSecond: 100}
   live: {rowsPerSecond: 50, batchRowCount: 10, concurrency: 2}
 workerProcesses: false

@@ -24,5 +24,5 @@ syncs:
       - {memberCount: 7, share: 0.35}
       - {memberCount: 1, share: 0.4}
 feeds:
-  backfill: {rowCount: 1000000, warmupSeconds: 10}
+  backfill: {rowCount: 1000000, warmupRowsPerSecond: 4000}
 measureStorage: false

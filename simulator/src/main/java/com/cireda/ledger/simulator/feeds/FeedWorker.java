@@ -131,8 +131,10 @@ public final class FeedWorker implements Worker {
 
   @Override
   public void runPhase(Phase phase, Meter meter) throws IOException, InterruptedException {
+    double rowsPerSecond =
+        feed.rowsPerSecond() + (phase.kind() == Phase.Kind.WARMUP ? feed.warmupRowsPerSecond() : 0);
     long rowCount =
-        (phase.isFull() ? feed.rowCount() : 0) + Math.round(feed.rowsPerSecond() * phase.seconds());
+        (phase.isFull() ? feed.rowCount() : 0) + Math.round(rowsPerSecond * phase.seconds());
     int batchCount = Math.toIntExact(Math.ceilDiv(rowCount, feed.batchRowCount()));
     RowStream stream =
         createStream(
@@ -156,7 +158,7 @@ public final class FeedWorker implements Worker {
               batch = encodeBatch(stream, batchIndex, rowCount - firstRow);
             }
             long dueNanos =
-                sendRows(batch, feed.rowCount() > 0 ? 0 : firstRow / feed.rowsPerSecond(), meter);
+                sendRows(batch, rowsPerSecond == 0 ? 0 : firstRow / rowsPerSecond, meter);
             if (batchIndex % samplingInterval == 0) {
               batch
                   .changedMemberIndex()

@@ -265,6 +265,7 @@ public record Scenario(
       int concurrency,
       int workerCount,
       double warmupSeconds,
+      double warmupRowsPerSecond,
       RowMix mix) {
 
     public Feed {

@@ -104,7 +104,8 @@ today tomorrow next week visit since last with no and will follow up left messag
       for (Finding finding : findingGenerator.generateFindings(held.memberId(), now)) {
         actions.add(createFindingAction(held, "observe", now, finding));
       }
-      List<Trace.Version> versions = selectSample(held.versions(), visit.decisionCount(), random);
+      List<Trace.Version> versions =
+          selectSample(listDecidable(held), visit.decisionCount(), random);
       for (int index = 0; index < visit.decisionCount() && !versions.isEmpty(); index++) {
         actions.add(generateDecision(held, versions.get(index % versions.size()), now));
       }
@@ -113,6 +114,13 @@ today tomorrow next week visit since last with no and will follow up left messag
       generateRetraction(packages, actions, now).ifPresent(actions::add);
     }
     return actions;
+  }
+
+  /** Omits the weight alert, which the weight of this visit supersedes. */
+  private static List<Trace.Version> listDecidable(PackageSummary held) {
+    return held.versions().stream()
+        .filter(version -> !version.recommendationId().endsWith(":heart-failure-weight"))
+        .toList();
   }
 
   /** Retracts the last vital sign of the previous sync, or else the first one of this sync. */
