@@ -3,14 +3,20 @@ package com.cireda.ledger.simulator.run;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.feeds.FeedWorker;
 import com.cireda.ledger.simulator.feeds.PopulationLoader;
 import com.cireda.ledger.simulator.feeds.Sources;
 import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
+import com.cireda.ledger.simulator.measure.Slice;
 import com.cireda.ledger.simulator.population.Population;
+import com.cireda.ledger.simulator.scenario.Scenario;
+import com.cireda.ledger.simulator.tablets.Roster;
+import com.cireda.ledger.simulator.tablets.VisitSchedule;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,6 +29,9 @@ import org.slf4j.LoggerFactory;
 record LoadStep(SimulationOptions options, RunPlan plan) {
   private static final Logger LOG = LoggerFactory.getLogger(LoadStep.class);
   private static final long PROGRESS_SECONDS = 10;
+
+  /** A node adds new visits to its backlog within this time. */
+  private static final Duration BACKLOG_DELAY = Duration.ofSeconds(2);
 
   SimulationDirectory.Loaded loadPopulation() throws IOException, InterruptedException {
     var population = new Population(plan.population());
@@ -49,5 +58,25 @@ record LoadStep(SimulationOptions options, RunPlan plan) {
       return new SimulationDirectory.Loaded(
           plan.scenario().devices(), plan.population(), loadedAt, loader.getFactCount());
     }
+  }
+
+  /** Does the work that each run on a copy of the loaded cluster would otherwise start with. */
+  void prepareCluster(ClusterObserver observer) throws IOException, InterruptedException {
+    observer.awaitRecomputed();
+    if (!plan.scenario().syncs().visit().isEnabled()) {
+      return;
+    }
+    Scenario.Devices devices = plan.scenario().devices();
+    try (RecordedTransport transport = plan.openTransport(FeedWorker::configureBulk)) {
+      var admin = new AdminClient(transport.getTransport(), plan.readClusterFile().adminToken());
+      new VisitSchedule(plan, new Roster(plan.population(), devices))
+          .scheduleVisits(
+              admin,
+              Slice.ALL.listIndexes(devices.countAll()),
+              Watermarks.readClusterTime(admin),
+              false);
+    }
+    Thread.sleep(BACKLOG_DELAY);
+    observer.awaitPrepared();
   }
 }

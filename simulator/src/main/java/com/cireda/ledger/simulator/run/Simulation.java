@@ -118,10 +118,10 @@ public final class Simulation {
     try (var observer =
         new ClusterObserver(ClusterFile.read(clusterDirectory), scenario.maxLostNodeCount())) {
       if (options.steps().contains(SimulationOptions.Step.LOAD) && files.readLoaded().isEmpty()) {
-        files.writeLoaded(options.shard(), new LoadStep(options, createPlan(0)).loadPopulation());
+        var step = new LoadStep(options, createPlan(0));
+        files.writeLoaded(options.shard(), step.loadPopulation());
         if (options.shard().count() == 1) {
-          // Otherwise each run on a copy of the loaded cluster would start with this work.
-          observer.awaitRecomputed();
+          step.prepareCluster(observer);
         }
       }
       if (options

@@ -21,8 +21,6 @@ import com.cireda.ledger.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -33,18 +31,17 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts a slice of the devices, and syncs them on an open-loop schedule. */
 public final class TabletWorker implements Worker {
   private static final int SETUP_CONCURRENCY = 16;
-  private static final int VISITS_PER_REQUEST = 1000;
   private static final int UNSCHEDULED_VISIT_COUNT = 3;
 
   private final RunPlan plan;
   private final Scenario.Syncs syncs;
   private final Roster roster;
+  private final VisitSchedule schedule;
   private final List<Integer> deviceIndexes;
   private final Map<Integer, SimulatedDevice> devices = new ConcurrentHashMap<>();
   private final ShapedLink link;
@@ -57,6 +54,7 @@ public final class TabletWorker implements Worker {
     this.plan = plan;
     syncs = plan.scenario().syncs();
     roster = new Roster(plan.population(), plan.scenario().devices());
+    schedule = new VisitSchedule(plan, roster);
     deviceIndexes = slice.listIndexes(plan.scenario().devices().countAll());
     ClusterFile cluster = plan.readClusterFile();
     link = new ShapedLink(plan.scenario().link(), cluster.toTransportOptions().gateways());
@@ -110,7 +108,7 @@ public final class TabletWorker implements Worker {
               .mapToObj(member ->
                   new Visit(
                       "x-" + deviceIndex + "-" + member,
-                      formatClinicianId(deviceIndex),
+                      schedule.formatClinicianId(deviceIndex),
                       Population.formatMemberId(member),
                       start,
                       false))
@@ -137,7 +135,7 @@ public final class TabletWorker implements Worker {
     TaskGroup.runForEach(
         deviceIndexes, 4 * SETUP_CONCURRENCY, index -> registerDevice(admin, index));
     Instant now = Watermarks.readClusterTime(admin);
-    scheduleVisits(admin, now, false);
+    schedule.scheduleVisits(admin, deviceIndexes, now, false);
     int concurrency =
         plan.scenario().link().hasLimit() ? 16 * SETUP_CONCURRENCY : SETUP_CONCURRENCY / 2;
     // Full syncs compile the hot paths on both sides. They precede the download, or their
@@ -153,7 +151,7 @@ public final class TabletWorker implements Worker {
         });
     TaskGroup.runForEach(
         deviceIndexes, concurrency, index -> syncUntimed(index, syncs.actionCount()));
-    scheduleVisits(admin, now, true);
+    schedule.scheduleVisits(admin, deviceIndexes, now, true);
   }
 
   private void registerDevice(AdminClient admin, int deviceIndex) {
@@ -163,7 +161,7 @@ public final class TabletWorker implements Worker {
             .filter(roster::isShared)
             .map(Population::formatMemberId)
             .collect(Collectors.toSet());
-    String token = admin.registerDevice(deviceId, formatClinicianId(deviceIndex));
+    String token = admin.registerDevice(deviceId, schedule.formatClinicianId(deviceIndex));
     devices.put(
         deviceIndex,
         new SimulatedDevice(
@@ -174,38 +172,6 @@ public final class TabletWorker implements Worker {
             token,
             sharedMemberIds,
             plan.scenario().clientFaults()));
-  }
-
-  /**
-   * Schedules a visit to each member of each device, or cancels those past {@code packageCount}, so
-   * that a device acts on more members than it downloads.
-   */
-  private void scheduleVisits(AdminClient admin, Instant now, boolean cancels) {
-    Scenario.Devices settings = plan.scenario().devices();
-    List<Visit> visits = new ArrayList<>();
-    for (int deviceIndex : deviceIndexes) {
-      List<Integer> members = roster.listMembers(deviceIndex);
-      for (int slot = cancels ? settings.packageCount() : 0; slot < members.size(); slot++) {
-        int minutes =
-            plan.createRandom("visit" + slot, deviceIndex)
-                .nextInt(60 * settings.earliestVisitHours(), 60 * settings.latestVisitHours());
-        visits.add(
-            new Visit(
-                "v-" + deviceIndex + "-" + slot,
-                formatClinicianId(deviceIndex),
-                Population.formatMemberId(members.get(slot)),
-                now.truncatedTo(ChronoUnit.MINUTES).plus(Duration.ofMinutes(minutes)),
-                cancels));
-      }
-    }
-    visits.stream()
-        .gather(Gatherers.windowFixed(VISITS_PER_REQUEST))
-        .forEach(admin::scheduleVisits);
-  }
-
-  /** Each run has its own clinicians, so that no unscheduled visit outlasts its run. */
-  private String formatClinicianId(int deviceIndex) {
-    return "c" + plan.runNumber() + "-" + deviceIndex;
   }
 
   private void syncUntimed(int deviceIndex, int nextActionCount)
