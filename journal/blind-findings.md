@@ -39,7 +39,7 @@ Every rule still runs after a correction, a change of rules or of the kinds that
 
 ## What remains
 
-With snapshots of the rules' input, the workers' profile is flat. These are shares of one node's workers at 60 syncs/s beside a feed, with native calls, before the cache of profiles:
+With [snapshots](rule-input-snapshots.md), the workers' profile is flat. These are shares of one node's workers at 60 syncs/s beside a feed, with native calls, before the cache of profiles:
 
 | Step | % |
 |---|---|
@@ -52,3 +52,6 @@ With snapshots of the rules' input, the workers' profile is flat. These are shar
 
 A "taking" of a cited drug makes a new version with a copy of all its evidence and watermarks, on every replica. Evidence by reference would cut the reads, writes and merges together, but changes the stored format.
 A member that is pending when its findings arrive still restores its snapshot twice.
+
+In one run with JSON syncs of 200 actions on 10 members of 3,000 facts, on four busy CPUs, decisions alone took 26 ms of CPU time, with six vital signs per member 44, and with twelve statements as well 233.
+A reconciliation is thus still nine times as expensive: each statement runs its rules and compares their evidence.

@@ -8,6 +8,11 @@ import com.cireda.ledger.engine.member.Heads;
 import com.cireda.ledger.engine.member.MemberStore;
 import com.cireda.ledger.engine.member.PendingMembers;
 import com.cireda.ledger.engine.rules.FactNotation;
+import com.cireda.ledger.engine.rules.Rule;
+import com.cireda.ledger.engine.rules.SetBits;
+import com.cireda.ledger.engine.rules.UnknownRecordTable;
+import com.cireda.ledger.engine.storage.ByteSpan;
+import com.cireda.ledger.engine.storage.WireReader;
 import com.cireda.ledger.engine.timeline.ChartHandle;
 import com.cireda.ledger.engine.timeline.Timeline;
 import com.cireda.ledger.model.Action;
@@ -207,7 +212,8 @@ class VisitPropertiesTest {
       Evaluation expected = full.getState().getEvaluation();
       // A source that falls behind causes no evaluation.
       if (stored.getBehindKinds() == expected.getBehindKinds()) {
-        assertThat(removeFactSummary(stored)).isEqualTo(removeFactSummary(expected));
+        assertThat(selectOutcomes(stored)).isEqualTo(selectOutcomes(expected));
+        assertDependencies(stored, expected, environment.rules().getRules());
       }
     }
 
@@ -216,14 +222,36 @@ class VisitPropertiesTest {
     }
   }
 
-  /** These fields omit the unread facts that follow an evaluation. */
-  private static Evaluation removeFactSummary(Evaluation evaluation) {
+  /** The counts and filters of records omit the unread facts that follow an evaluation. */
+  private static Evaluation selectOutcomes(Evaluation evaluation) {
     return evaluation.toBuilder()
         .clearSystemTime()
         .clearRelevantFactCount()
         .clearRelevantRecordBits()
         .clearWideRecordBits()
+        .clearReadSetBits()
+        .clearRuleDependencies()
         .build();
+  }
+
+  /** A rule whose outcome is unknown has also read what it needed to revise its earlier version. */
+  private static void assertDependencies(Evaluation stored, Evaluation expected, List<Rule> rules) {
+    assertThat(expected.getReadSetBits() & ~stored.getReadSetBits()).isZero();
+    var actualItems = new WireReader(ByteSpan.of(stored.getRuleDependencies().toByteArray()));
+    var expectedItems = new WireReader(ByteSpan.of(expected.getRuleDependencies().toByteArray()));
+    for (Rule rule : rules) {
+      long expectedBits = expectedItems.readVarint();
+      boolean mayBeUnknown =
+          stored.getBehindKinds() != 0 || UnknownRecordTable.isIndeterminate(stored, rule.id());
+      assertThat(actualItems.readVarint() & (mayBeUnknown ? expectedBits : SetBits.ALL))
+          .as("read set of %s", rule.id())
+          .isEqualTo(expectedBits);
+      for (String name : List.of("cited records", "due time")) {
+        assertThat(actualItems.readVarint())
+            .as("%s of %s", name, rule.id())
+            .isEqualTo(expectedItems.readVarint());
+      }
+    }
   }
 
   private static List<String> listRecordIds(List<Fact> facts) {
