@@ -48,6 +48,13 @@ Release 0.5.0 moved a gateway's bulk decoding from `SCHED_IDLE` to nice +7, beca
 | Leave the idle threads after a slow task | What 0.4.0 did. The first slow task is the damage, and each retry repeats it. |
 | **Use them only if other processes took under a quarter of the node's CPUs in the last 0.2 to 1 s** | Chosen (`CpuContention`). The node's own threads cannot starve them, since those stop at a safepoint or block on the lock. |
 
+`storm` on three nodes of 4 CPUs, with a quarter of the population, the whole backfill and 6,000 syncs; three alternating unchecked runs:
+
+| | Median, ms | p99, ms | Backfill reflected, s |
+|---|---|---|---|
+| Nice +7 (`27a2587c`) | 21.1, 15.0, 16.1 | 106, 50, 57 | 36, 27, 31 |
+| By contention (`2a3b0fe0`) | 13.2, 12.2, 10.7 | 43, 43, 38 | 30, 29, 24 |
+
 The longest pause of a process with two threads of allocating tasks, beside eight busy loops on its four CPUs, in two runs of 6 s:
 
 | Threads | The loops run from the start | They start at once, later |
