@@ -8,9 +8,11 @@ import com.cireda.ledger.simulator.checker.model.MemberState;
 import com.cireda.ledger.simulator.checker.model.Situation;
 import com.cireda.ledger.simulator.checker.model.VersionRange;
 import com.cireda.ledger.simulator.checker.model.VersionTracker;
+import com.cireda.ledger.simulator.checker.model.Window;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -27,6 +29,7 @@ final class MemberModel {
   private final NavigableSet<Long> chartChangeTimes;
   private final Map<Rule, VersionTracker> trackers = new EnumMap<>(Rule.class);
   private final NavigableMap<Long, Map<Rule, VersionRange>> rangesBeforeChanges = new TreeMap<>();
+  private final List<Map.Entry<Rule, Window>> activations;
   private MemberState state;
   private Situation situation;
 
@@ -35,6 +38,7 @@ final class MemberModel {
     this.catalog = catalog;
     this.facts = facts;
     this.timeline = timeline;
+    activations = catalog.ruleVersions().listActivations();
     chartChangeTimes = new TreeSet<>(timeline.keySet());
     facts.listChangeTimes().forEach(chartChangeTimes::add);
     boolean isGenerated = timeline.firstKey() == Micros.MIN;
@@ -54,6 +58,17 @@ final class MemberModel {
 
   /** Passes every change of input up to {@code time}, at each of which recomputation may run. */
   void advanceTo(long time) {
+    long previousTime = situation.time();
+    passChanges(time);
+    for (Map.Entry<Rule, Window> activation : activations) {
+      Window window = activation.getValue();
+      if (previousTime < time && window.isPossibleAt(time) && !window.isCertainAt(previousTime)) {
+        getTracker(activation.getKey(), false).recordPossibleActivation();
+      }
+    }
+  }
+
+  private void passChanges(long time) {
     while (true) {
       long now = situation.time();
       long chartTime = Objects.requireNonNullElse(chartChangeTimes.higher(now), Micros.NEVER);

@@ -1,8 +1,10 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Schedule;
+import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.wire.CompactPackage;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
@@ -137,6 +139,14 @@ final class PackageCheck {
   private ShownState checkSigned(MemberView view, boolean hasValidSignature, boolean isAbridged) {
     ShownState shown = ShownState.ofPackage(view, deviceId, catalog.sources());
     findings.addCount("packagesVerified", 1);
+    for (MemberView.Recommendation item : view.recommendations()) {
+      catalog
+          .ruleVersions()
+          .recordVersion(
+              Rule.parseRecommendationId(item.recommendationId()),
+              item.ruleVersion(),
+              shown.time());
+    }
     if (!hasValidSignature) {
       findings.reportViolation(Violation.Kind.PACKAGE_SIGNATURE, shown + " has no valid signature");
     }

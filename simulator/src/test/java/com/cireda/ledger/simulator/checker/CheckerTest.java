@@ -107,6 +107,22 @@ class CheckerTest {
     assertThat(listViolationKinds()).contains(Violation.Kind.RECALL);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void allowsRepeatedConclusionOnlyUnderANewRuleVersion(int ruleVersion, boolean isViolation)
+      throws IOException {
+    ScriptedHistory.Step first = history.getStep("download d1");
+    ScriptedHistory.Step second = history.getStep("download d2");
+    first.payload = first.payload.replace("'version':1", "'version':1,'ruleVersion':1");
+    second.payload =
+        second.payload.replace("'version':1", "'version':2,'ruleVersion':" + ruleVersion);
+
+    assertThat(
+            history.checkHistory(directory).violations().stream()
+                .anyMatch(violation -> violation.detail().startsWith("Package p2")))
+        .isEqualTo(isViolation);
+  }
+
   @Test
   void detectsInvalidSignature() throws IOException {
     history.getStep("download d1").hasValidSignature = false;

@@ -129,6 +129,25 @@ public final class VersionTracker {
     stableSituation = null;
   }
 
+  /**
+   * Accounts for the possible activation of a new version of the rule, which replaces an active
+   * version.
+   */
+  public void recordPossibleActivation() {
+    Map<State, VersionRange> next = new HashMap<>(states);
+    states.forEach((state, range) -> {
+      if (state.conclusion != null) {
+        next.merge(
+            new State(state.conclusion, false, null),
+            new VersionRange(range.min() + 1, range.max() + 1),
+            VersionRange::union);
+      } else if (state.isUnconstrained) {
+        next.put(state, new VersionRange(range.min(), range.max() + 1));
+      }
+    });
+    states = next;
+  }
+
   public void recordDecision() {
     wasReopened = Truth.FALSE;
   }

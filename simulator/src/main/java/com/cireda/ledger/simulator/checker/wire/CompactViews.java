@@ -71,6 +71,7 @@ final class CompactViews {
     return new MemberView.Recommendation(
         payload.getMemberId() + ":" + item.getRuleId(),
         item.getVersion(),
+        version.getRuleVersion(),
         formatConstant(version.getSeverity()),
         formatConstant(item.getDisposition()),
         convertFacts(version.getSupportingList()),

@@ -34,6 +34,7 @@ public record MemberView(
   public record Recommendation(
       String recommendationId,
       int version,
+      int ruleVersion,
       String severity,
       String disposition,
       List<Observation> supporting,
