@@ -798,10 +798,10 @@ paths:
   /v1/visits:
     get:
       operationId: listVisits
-      summary: A clinician's uncancelled visits, by start
+      summary: The uncancelled visits of a clinician or a member, by start
       security: [token: [admin, auditor, steward, scheduler]]
       parameters:
-        - {name: clinicianId, in: query, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: clinicianId, in: query, description: "Required without memberId.", schema: {$ref: "#/components/schemas/Id"}}
         - $ref: "#/components/parameters/memberFilter"
         - {name: since, in: query, description: "The earliest start.", schema: {$ref: "#/components/schemas/Time"}}
         - {name: until, in: query, description: "The latest start.", schema: {$ref: "#/components/schemas/Time"}}

@@ -45,11 +45,11 @@ class MergedPersonTest {
 
   /** The fields that record when, or under which identity, an answer arose. */
   private static final String IGNORED_FIELD =
-      "asOf|systemTime|.*At|from|.*[vV]ersion(From|To)?|packageId|mergedFrom|signature|keyId|uuid|reviewId";
+      "asOf|systemTime|.*At|waitingSince|from|.*[vV]ersion(From|To)?|packageId|mergedFrom|signature|keyId|uuid|reviewId";
 
   /** They list the enrolments and the merge themselves. */
   private static final Set<String> REQUEST_HISTORY_ROUTES =
-      Set.of("/v1/audit", "/v1/members/{memberId}/edits");
+      Set.of("/v1/audit", "/v1/events", "/v1/members/{memberId}/edits");
 
   private final TestNode node;
 

@@ -119,6 +119,10 @@ class QueryParameterTest {
                         .listTexts("/" + list, "memberId"))
                 .as(list)
                 .containsExactly("filter-a"));
+    Response first = node.get("/v1/visits?memberId=filter-a&limit=1", ADMIN);
+    assertThat(List.of(first, node.get(first.getText("/next"), ADMIN)))
+        .flatMap(page -> page.listTexts("/visits", "visitId"))
+        .containsExactlyInAnyOrder("filter-a", "second-filter-a");
     assertThat(
             node.get("/v1/recommendations?memberId=filter-a&severity=info", ADMIN)
                 .json()

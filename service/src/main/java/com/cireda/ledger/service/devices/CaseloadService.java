@@ -3,7 +3,7 @@ package com.cireda.ledger.service.devices;
 import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.engine.catalog.Assignments;
 import com.cireda.ledger.engine.catalog.Credentials;
-import com.cireda.ledger.engine.catalog.Directory;
+import com.cireda.ledger.engine.catalog.Schedule;
 import com.cireda.ledger.engine.event.FlatEvent;
 import com.cireda.ledger.engine.event.PackageIds;
 import com.cireda.ledger.engine.storage.Keys;
@@ -11,6 +11,7 @@ import com.cireda.ledger.engine.storage.Read;
 import com.cireda.ledger.engine.storage.Row;
 import com.cireda.ledger.engine.storage.Table;
 import com.cireda.ledger.model.DeviceSync;
+import com.cireda.ledger.model.Member;
 import com.cireda.ledger.model.MemberEvent;
 import com.cireda.ledger.model.Visit;
 import com.cireda.ledger.service.paging.PageRequest;
@@ -21,8 +22,11 @@ import com.cireda.ledger.service.transaction.Snapshot;
 import com.cireda.ledger.service.transaction.Transactions;
 import com.cireda.ledger.service.view.AsOf;
 import com.cireda.ledger.service.view.Page;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -153,8 +157,8 @@ public record CaseloadService(Transactions transactions) {
   }
 
   /**
-   * Lists by start the uncancelled visits of {@code clinicianId} that start within {@code range}.
-   * Unless {@code memberId} is empty, a page keeps only those of that member.
+   * Lists by start the uncancelled visits of {@code clinicianId} and {@code memberId} that start
+   * within {@code range}. One of the two may be empty.
    */
   public Page<Visit> listVisits(
       Principal user, String clinicianId, String memberId, TimeRange range, PageRequest page) {
@@ -168,20 +172,17 @@ public record CaseloadService(Transactions transactions) {
       after.setStart(start).setVisitId(parts[1]);
     }
     Snapshot snapshot =
-        transactions.beginAuditedRead(user, page.asOf(), "listVisits", "", clinicianId);
+        transactions.beginAuditedRead(user, page.asOf(), "listVisits", memberId, clinicianId);
     List<Visit> visits =
-        snapshot
-            .catalog()
-            .getSchedule()
-            .listClinicianVisits(after.build(), range.until(), snapshot.asOf(), page.limit());
-    Directory directory = snapshot.catalog().getDirectory();
+        memberId.isEmpty()
+            ? snapshot
+                .catalog()
+                .getSchedule()
+                .listClinicianVisits(after.build(), range.until(), snapshot.asOf(), page.limit())
+            : listMemberVisits(snapshot, memberId, after.build(), range.until(), page.limit());
     List<Visit> selected =
         visits.stream()
-            .filter(visit ->
-                memberId.isEmpty()
-                    || memberId.equals(visit.getMemberId())
-                    || memberId.equals(
-                        directory.resolveMerges(visit.getMemberId(), snapshot.asOf())))
+            .filter(visit -> clinicianId.isEmpty() || visit.getClinicianId().equals(clinicianId))
             .toList();
     transactions.auditMembers(user, "listVisits", selected.stream().map(Visit::getMemberId));
     return new Page<>(
@@ -190,5 +191,28 @@ public record CaseloadService(Transactions transactions) {
         visits.size() < page.limit()
             ? null
             : visits.getLast().getStart() + " " + visits.getLast().getVisitId());
+  }
+
+  /** Includes those of the members that are merged into {@code memberId}. */
+  private static List<Visit> listMemberVisits(
+      Snapshot snapshot, String memberId, Visit after, long until, int limit) {
+    return Streams.stream(
+            snapshot
+                .catalog()
+                .getDirectory()
+                .iterateMergeTree(snapshot.getMember(memberId), snapshot.asOf()))
+        .map(Member::getMemberId)
+        .flatMap(id ->
+            snapshot
+                .catalog()
+                .getSchedule()
+                .listAllVisits(
+                    id, Keys.getSuccessor(Schedule.encodeKey(id, after)), snapshot.asOf(), limit)
+                .stream())
+        .filter(visit -> visit.getStart() <= until)
+        .sorted(
+            Comparator.comparing(visit -> Schedule.encodeKey("", visit), Arrays::compareUnsigned))
+        .limit(limit)
+        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.service.outbound;
 
 import com.cireda.ledger.engine.EngineFeature;
+import com.cireda.ledger.engine.catalog.Directory;
 import com.cireda.ledger.engine.catalog.LostIntervals;
 import com.cireda.ledger.engine.storage.Keys;
 import com.cireda.ledger.engine.storage.Row;
@@ -52,7 +53,8 @@ public final class EventFeed {
   /**
    * Selects a page.
    *
-   * @param memberId keeps the events that name this member, unless it is empty
+   * @param memberId keeps the events that name this member or one merged into it, unless it is
+   *     empty
    * @param sourceId names the source whose patient ids the consumer uses, or is empty
    */
   public record Query(
@@ -61,9 +63,15 @@ public final class EventFeed {
       this(after, types, "", sourceId, limit);
     }
 
-    boolean acceptsEvent(FeedEvent event) {
+    boolean acceptsEvent(Snapshot snapshot, FeedEvent event) {
+      Directory directory = snapshot.catalog().getDirectory();
       return types.contains(event.type())
-          && (memberId.isEmpty() || event.listMemberIds().contains(memberId));
+          && (memberId.isEmpty()
+              || event.listMemberIds().stream()
+                  .anyMatch(id ->
+                      id.equals(memberId)
+                          || (!id.isEmpty()
+                              && directory.resolveMerges(id, snapshot.asOf()).equals(memberId))));
     }
   }
 
@@ -162,7 +170,7 @@ public final class EventFeed {
           if (limit.isReachedBy(items.size(), countedBytes)) {
             return new EventPage(snapshot.asOf(), items, new FeedCursor(row.key(), index), true);
           }
-          if (query.acceptsEvent(event)) {
+          if (query.acceptsEvent(snapshot, event)) {
             items.add(
                 createItem(
                     snapshot, event, new FeedCursor(row.key(), index + 1), query.sourceId()));

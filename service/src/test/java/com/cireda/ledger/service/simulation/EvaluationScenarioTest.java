@@ -118,9 +118,9 @@ class EvaluationScenarioTest {
       textBlock =
           """
           # The lisinopril fills would become a second gap.
-          refill-gap | a fill rx:314231 150; b fill rx:314231 60; c fill rx:314076 74; d fill rx:314076 44 | 1 info +b +a
+          refill-gap | a fill rx:314231 150 supply=30; b fill rx:314231 60 supply=30; c fill rx:314076 74 supply=30; d fill rx:314076 44 supply=30 | 1 info +b +a
           # The omeprazole would run out.
-          anticoagulant-nsaid | w fill rx:855332 5; n fill rx:310965 5; p fill rx:198051 59 | 1 warning +w +n -p
+          anticoagulant-nsaid | w fill rx:855332 5; n fill rx:310965 5; p fill rx:198051 59 supply=30 | 1 warning +w +n -p
           """)
   void silentPharmacyChangesNoVersion(String ruleId, String chart, String expected) {
     scenario.ingestFacts("m", chart);

@@ -67,9 +67,10 @@ public final class SetupRoutes {
 
   private Reply listVisits(Request request) {
     String clinicianId = Queries.getFilter(request, "clinicianId");
-    if (clinicianId.isEmpty()) {
+    String memberId = Queries.getFilter(request, "memberId");
+    if (clinicianId.isEmpty() && memberId.isEmpty()) {
       throw Problem.INVALID_REQUEST
-          .toException("clinicianId is required")
+          .toException("clinicianId or memberId is required")
           .withProperty("field", "clinicianId");
     }
     return Replies.ofPage(
@@ -80,7 +81,7 @@ public final class SetupRoutes {
             .listVisits(
                 request.getCaller(),
                 clinicianId,
-                Queries.getFilter(request, "memberId"),
+                memberId,
                 Queries.getTimeRange(request),
                 Queries.getPage(request)),
         (json, visit) -> {
