@@ -17,6 +17,7 @@
 | TAB25, TAB27, TAB28, TAB34, TAB36, CON17 | Doses looked alike; a pending retraction looked current; no warning before a conflict; an error was quoted as advice; two tabs lost a note or decided twice; a visit 15 hours ago was saved silently | Each is corrected where it is shown. |
 | CON16 | The merge of a member without identifiers could not be undone | A split to that member needs none. |
 | CON19 | A downloaded critical alert stayed "Undelivered" until the next sync | The app syncs again at once, which renews its packages. Counting an issued package as held was rejected: its reply can be lost. A Java program calls `uploadActions`. |
+| TAB30 | "NKDA" was saved as an allergy, and free text gave no warning | The form refuses it, suggests metformin, and says that the rules check only its suggestions. "Sulfa" still reads as `cannotAssess`. |
 | TAB29 | No sign that alerts had stopped | The top bar says so after two failed polls. A locked tablet only says that it gives no sign. |
 
 **Test.** `findings-browser`, `console-identity-browser`, `lock-browser` and `locked-faults` in `web`; `TabletHandoverTest` and `RestoredClientTest`.

@@ -183,6 +183,18 @@ describe("a visit's findings", { concurrency: 2 }, () => {
     assert.deepEqual(await listFindings(), []);
   });
 
+  test("a typed allergy to metformin alerts, and NKDA is refused", async (context) => {
+    const { tablet, listFindings } = await openVisit(context, "Allergies");
+    await saveAllergy(tablet, "NKDA");
+    await waitForText(tablet, "“NKDA” is no allergy");
+    await waitForSync(tablet, () => saveAllergy(tablet, "metformin"));
+    await saveScreenshot(tablet, "tablet-allergy");
+
+    assert.deepEqual(await listFindings(), ["Metformin"]);
+    await tablet.getByRole("tab", { name: "Advice" }).click();
+    await tablet.getByRole("article", { name: "drug-allergy" }).waitFor();
+  });
+
   test("two doses of a drug are told apart", async (context) => {
     const { tablet, ownFindings } = await openVisit(context, "Medications");
     for (const directions of ["200 mg at noon", "400 mg at night"]) {

@@ -119,6 +119,11 @@ export function formatFactName(fact: Partial<Schemas["Fact"]>): string {
   return fact.negated ? `${NEGATIONS[fact.type ?? ""] ?? "Not done:"} ${name}` : name;
 }
 
+const QUALIFIER_LABELS = new Map([
+  ["nonDrug", "not a drug"],
+  ["encounterDiagnosis", "diagnosis of an encounter"],
+]);
+
 export function formatFactValue(fact: Partial<Schemas["Fact"]>): string {
   return [
     fact.comparator,
@@ -126,7 +131,7 @@ export function formatFactValue(fact: Partial<Schemas["Fact"]>): string {
     fact.unit && formatUnit(fact.unit),
     fact.daysSupply === undefined ? undefined : `${fact.daysSupply}-day supply`,
     fact.qualifiers?.length
-      ? `(${fact.qualifiers.map((name) => (name === "nonDrug" ? "not a drug" : name)).join(", ")})`
+      ? `(${fact.qualifiers.map((name) => QUALIFIER_LABELS.get(name) ?? name).join(", ")})`
       : undefined,
   ]
     .filter((part) => part !== undefined)

@@ -15,6 +15,7 @@ import {
   type OwnFinding,
   parseVitals,
   type Recorder,
+  statesNoAllergy,
   VITAL_SIGNS,
 } from "./findings";
 
@@ -150,6 +151,9 @@ export function AllergyForm({
     }
     const qualifiers = isNonDrug ? ["nonDrug"] : [];
     const allergy: Observation = { type: "allergy", ...substance, qualifiers };
+    if (statesNoAllergy(allergy)) {
+      throw new Error(`“${substance.display}” is no allergy. Save only what the member reacts to.`);
+    }
     if (isRepeatedAllergy(allergy, section, recorder.findings)) {
       throw new Error(`You have already recorded the allergy to ${substance.display}.`);
     }
@@ -177,6 +181,9 @@ export function AllergyForm({
           Save allergy
         </button>
       </Form>
+      <small>
+        The rules check only the suggested drugs. Check any other against the medications yourself.
+      </small>
     </Panel>
   );
 }

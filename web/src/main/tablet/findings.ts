@@ -51,6 +51,7 @@ export const INGREDIENTS = new Map([
   ["Diphenhydramine", "3498"],
   ["Ibuprofen", "5640"],
   ["Lisinopril", "29046"],
+  ["Metformin", "6809"],
   ["Morphine", "7052"],
   ["Naproxen", "7258"],
   ["Penicillin", "7980"],
@@ -428,7 +429,7 @@ export function listAnswerFindings(
 }
 
 /** Whether `item` is a statement of no known allergy, which sources send as an allergy. */
-function statesNoAllergy(item: Observation | Schemas["ChartItem"]): boolean {
+export function statesNoAllergy(item: Observation | Schemas["ChartItem"]): boolean {
   return (
     [item, ...(item.otherCodings ?? [])].some(
       ({ system = "", code = "" }) =>
