@@ -230,6 +230,8 @@ public enum EngineFeature {
   RENEWAL_WITHOUT_CHART(6),
   /** A fact past the horizon of its value sets affects no evaluation, not even its due time. */
   FACT_HORIZONS(6),
+  /** A redelivery, which a compaction may drop, does not count as a revision of its record. */
+  IGNORED_REDELIVERIES(6),
   /** A chart keeps the order of a resource's components, and lists no procedure as a condition. */
   RESOURCE_PARTS(6),
   /** The catalog records when a notice was read, and a device's contents include its notices. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.engine.timeline;
 
+import com.cireda.ledger.engine.EngineFeature;
 import com.cireda.ledger.model.ChartBlock;
 import com.cireda.ledger.model.Fact;
 import com.cireda.ledger.model.Identifier;
@@ -156,11 +157,13 @@ public final class Timeline {
         if (fact.getPrefix()) {
           prefixRetractions.addPrefix(fact.getRecordId());
         }
-        if (history.add(fact)) {
-          // A compaction drops redeliveries, so they must leave no trace.
-          if (fact.getPrefix() || history.getRevisions().size() > 1) {
-            lastRevisedAt = block.getSystemTime();
-          }
+        boolean isRevision = fact.getPrefix() || !history.getRevisions().isEmpty();
+        boolean isAdded = history.add(fact);
+        if (isRevision
+            && (isAdded || !EngineFeature.IGNORED_REDELIVERIES.isEnabledIn(engineVersion))) {
+          lastRevisedAt = block.getSystemTime();
+        }
+        if (isAdded) {
           onChanged.accept(history);
         }
       }
