@@ -119,6 +119,10 @@ class QueryParameterTest {
                         .listTexts("/" + list, "memberId"))
                 .as(list)
                 .containsExactly("filter-a"));
+    for (String path : List.of("recommendations?", "events?", "visits?clinicianId=filter&")) {
+      node.send("GET", "/v1/" + path + "memberId=", ADMIN, null)
+          .assertProblem(400, "invalidRequest");
+    }
     Response first = node.get("/v1/visits?memberId=filter-a&limit=1", ADMIN);
     assertThat(List.of(first, node.get(first.getText("/next"), ADMIN)))
         .flatMap(page -> page.listTexts("/visits", "visitId"))

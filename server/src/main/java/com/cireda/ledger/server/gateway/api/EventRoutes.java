@@ -60,7 +60,7 @@ public final class EventRoutes {
             request
                 .findQuery("types", text -> EventJson.parseTypes(List.of(text.split(",", -1))))
                 .orElse(EventJson.parseTypes(List.of())),
-            Queries.getFilter(request, "memberId"),
+            Queries.getMemberFilter(request),
             Queries.getFilter(request, "sourceId"),
             Queries.getPage(request).limit());
     EventFeed.EventPage page =

@@ -81,6 +81,11 @@ final class Queries {
         .orElse("");
   }
 
+  /** Returns the empty string if {@code memberId} is absent. An empty value is refused. */
+  static String getMemberFilter(Request request) {
+    return request.findQuery("memberId", Texts::checkIdentifier).orElse("");
+  }
+
   static long parseSystemTime(String text) {
     long systemTime = parseTime(text);
     if (systemTime < 0) {

@@ -88,7 +88,7 @@ public final class ReportRoutes {
                 request,
                 "delivered",
                 text -> Texts.checkChoice(text, "true", "false").equals("true")));
-    String memberId = Queries.getFilter(request, "memberId");
+    String memberId = Queries.getMemberFilter(request);
     PageRequest range = Queries.getSmallPage(request);
     Worklist.WorklistPage page =
         memberId.isEmpty()

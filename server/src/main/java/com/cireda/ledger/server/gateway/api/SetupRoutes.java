@@ -67,7 +67,7 @@ public final class SetupRoutes {
 
   private Reply listVisits(Request request) {
     String clinicianId = Queries.getFilter(request, "clinicianId");
-    String memberId = Queries.getFilter(request, "memberId");
+    String memberId = Queries.getMemberFilter(request);
     if (clinicianId.isEmpty() && memberId.isEmpty()) {
       throw Problem.INVALID_REQUEST
           .toException("clinicianId or memberId is required")
