@@ -54,6 +54,29 @@ class SecurityLabelsTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Medication/m", "urn:uuid:1", "#m"})
+  void anOrderHasTheLabelsOfItsMedication(String reference) throws IOException {
+    String medication =
+        "{'resourceType':'Medication','id':'m','code':{'text':'buprenorphine'}%s}"
+            .formatted(formatMeta("v3-ActCode", "42CFRPart2"));
+    String order =
+        "{'resourceType':'MedicationRequest','id':'%s','status':'active','intent':'order','authoredOn':'2026-03-01','subject':{'reference':'Patient/a'},%s}";
+    String labelled =
+        "'medicationReference':{'reference':'%s'}".formatted(reference)
+            + (reference.equals("#m") ? ",'contained':[" + medication + "]" : "");
+
+    assertThat(
+            formatLabels(
+                translateFhir(
+                    "{'resourceType':'Bundle','entry':[{'resource':%s},{'resource':%s},{'fullUrl':'urn:uuid:1','resource':%s}]}"
+                        .formatted(
+                            order.formatted("1", labelled),
+                            order.formatted("2", "'medicationCodeableConcept':{'text':'aspirin'}"),
+                            medication))))
+        .isEqualTo("buprenorphine=[42CFRPart2] aspirin=null");
+  }
+
   @Test
   void aResourceKeepsTheLabelsOfItsBundleAndPatientInAReplay() throws IOException {
     Translated translated =

@@ -64,7 +64,7 @@ public final class References {
   /** The base URLs of all of the import's files. */
   private final Set<String> knownBaseUrls;
 
-  /** Whether a bundle or a patient of the import has security labels. */
+  /** Whether a bundle, patient or medication of the import has security labels. */
   private final AtomicBoolean hasLabels;
 
   public References() {
@@ -180,6 +180,10 @@ public final class References {
     String value = id;
     if (type.equals("Medication")) {
       value = resource.<ObjectNode>deepCopy().retain(MEDICATION_FIELDS).toString();
+      addLabels(resource, listScopes(bundleIds), "Medication/" + id);
+      if (!fullUrl.isEmpty()) {
+        addLabels(resource, listUrlScopes(fullUrl, bundleIds), fullUrl);
+      }
       boolean isOnServer = fullUrl.isEmpty() || fullUrl.startsWith("http");
       putTarget(
           listScopes(bundleIds),
@@ -240,11 +244,10 @@ public final class References {
     }
   }
 
-  /** Copies the labels of its bundles and of its patient to {@code resource}. */
-  private void inheritLabels(ObjectNode resource, List<String> scopes) {
-    String patient = "Patient/" + ResourceTranslator.Outline.of(resource).patientId();
+  /** Copies to {@code resource} the labels of {@code urls}; an empty one means its bundles. */
+  private void inheritLabels(ObjectNode resource, List<String> scopes, List<String> urls) {
     for (String scope : scopes) {
-      for (String url : List.of("", patient)) {
+      for (String url : urls) {
         String target = targets.get(formatKey(scope, LABELS_PREFIX + url));
         if (target != null) {
           MetaLabels.addCodings(resource, parseJson(ReferenceTarget.parse(target).value()));
@@ -341,7 +344,10 @@ public final class References {
       }
     }
     if (hasLabels.get()) {
-      inheritLabels(resource, scopes);
+      inheritLabels(
+          resource,
+          scopes,
+          List.of("", "Patient/" + ResourceTranslator.Outline.of(resource).patientId()));
     }
   }
 
@@ -394,6 +400,10 @@ public final class References {
     }
     if (medication.isMissingNode() && !url.isEmpty()) {
       return;
+    }
+    MetaLabels.addCodings(resource, MetaLabels.selectCodings(medication));
+    if (match != null && hasLabels.get()) {
+      inheritLabels(resource, scopes, List.of(url, "Medication/" + new IdType(url).getIdPart()));
     }
     if (medication.has("code")
         && !medication.has("ingredient")
