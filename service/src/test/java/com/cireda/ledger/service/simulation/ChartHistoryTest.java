@@ -181,8 +181,14 @@ class ChartHistoryTest {
       scenario.ingestBatch("clinic", weights, OptionalLong.empty());
       advanceClock(30);
       charts.removeEntry(MemberCache.Kind.CHART, "m");
+      int checkpointCount = pathCounts.count(Path.CHECKPOINT);
       var _ = syncChart();
       byteCounts.add(charts.checkpointBytes);
+      if (month >= 108) {
+        assertThat(pathCounts.count(Path.CHECKPOINT))
+            .as("month %d is derived from a checkpoint, without the whole chart", month)
+            .isEqualTo(checkpointCount + 1);
+      }
     }
 
     long wholeBytes = Row.countValueBytes(readLatest().readChart("m", chart -> chart.toRows()));
