@@ -142,6 +142,7 @@ One entry per design decision: the problem, the options with their measurements,
 
 ## Investigations
 
+- [Leads for 0.6.0](leads-0.6.md)
 - [Leads for 0.5.0](leads-0.5.md)
 - [Leads on identity](leads-identity.md)
 - [Leads on loading and the tablets](leads-loading.md)
