@@ -1,6 +1,5 @@
 package com.cireda.ledger.simulator.checker;
 
-import com.cireda.ledger.simulator.checker.rules.Chart;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Schedule;
