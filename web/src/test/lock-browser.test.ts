@@ -100,7 +100,9 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
       assert.deepEqual(findInFiles(join(directory, "Default/IndexedDB"), ["passphraseSalt"]), [
         "passphraseSalt",
       ]);
-      const texts = ["Berger", "etformin", NOTE, token, PASSPHRASE];
+      // The app's cached script has the bare word "Metformin", as a suggested allergen.
+      const advice = ["metformin", "Metformin is", "Metformin with"];
+      const texts = ["Berger", ...advice, NOTE, token, PASSPHRASE];
       assert.deepEqual(findInFiles(directory, texts), []);
     });
   }
