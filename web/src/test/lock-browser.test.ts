@@ -100,6 +100,7 @@ describe("the tablet's lock", { concurrency: 4 }, () => {
       assert.deepEqual(findInFiles(join(directory, "Default/IndexedDB"), ["passphraseSalt"]), [
         "passphraseSalt",
       ]);
+      assert.deepEqual(findInFiles(join(directory, "Default/IndexedDB"), ["etformin"]), []);
       // The app's cached script has the bare word "Metformin", as a suggested allergen.
       const advice = ["metformin", "Metformin is", "Metformin with"];
       const texts = ["Berger", ...advice, NOTE, token, PASSPHRASE];
