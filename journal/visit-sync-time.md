@@ -76,3 +76,63 @@ time-build run visit-profile --set scale=0.1 --set syncs.perSecond=20 --set sync
 | `5f222b59` | Release 0.5.0 | 461, 330, 339 | 257, 185, 191 | 66, 45, 48 | 185, 91, 97 | 1,204, 473, 601 | 1.044 |
 | `88f19ab0` | Findings are appended without a read, and evaluate only their rules | 171, 158, 174 | 63, 59, 66 | 19, 18, 20 | 25, 23, 27 | 239, 217, 213 | 1.044 |
 | `0d231bf7` | One commit per sync, and renewals without charts (two runs) | 152, 163 | 64, 66 | 11, 13 | 23, 23 | 169, 239 | 1.000 |
+| `1c9b9963` | The replicas keep and extend the charts | 150, 141, 145 | 64, 62, 64 | 2.5, 2.3, 2.4; 5.0 more on its own threads | 21, 20, 21 | 90, 91, 98 | 1.000 |
+| `f73ce2cd` | Rules read a snapshot with horizons | 93, 80, 87 | 10.5, 10.4, 10.5 | 2.6, 2.3, 2.5; 4.4 more | 13, 12, 13 | 29, 28, 34 | 1.000 |
+
+The last two rows ran on another machine than the first three, at the same time as each other on disjoint CPUs, and with the later method described below. The smaller changes after them were not timed by themselves.
+
+## After the redesign
+
+This is `60ba1794` at full size, which loads in about six minutes and takes 23 GB with its caches. The method changed in three ways since the runs of 0.5.0:
+
+- Each phase waits until the nodes have prepared the visited members. That favours this build, since 0.5.0 prepares none. The wait was 15 to 35 s before a storm; no storm was timed without it.
+- The storm's warm-up lasts 60 s and has 4,000 rows/s beside it. Without rows, compilation took a fifth of a short storm's CPU time.
+- Tablets do not decide a weight alert that their own weighing supersedes. That raises the share of applied decisions by about five points.
+
+Each column is one run; † marks a history that was not checked, and the others had no violation.
+
+| | Limit | `visit-storm` | 250 syncs/s without a feed, 30 s† | 75/s beside 20,000 rows/s, 40 s† | 150/s beside them, 60 s |
+|---|---|---|---|---|---|
+| All syncs done | 8 s, their arrival | 8.1 s | | | |
+| Backfill saved; reflected | 3 s | 25 s; 38 s | | | |
+| A live row reflected, p99 | | | | 0.2 s | 47 s |
+| CPU time per sync, with all other work | 6 ms | 39 ms | 32 ms | 107 ms | 78 ms |
+| Whole sync: median; p90; p99, ms | 10 | 94; 310; 508 | 16; 30; 53 | 19; 31; 48 | 86; 1,431; 2,530 |
+| Parse: median; p99, ms | | 0.2; 5 | 0.2; 2 | | 0.2; 5 |
+| Plan | | 2; 25 | 1; 7.5 | | 2; 25 |
+| Commit in the log | | 7.5; 25 | 3; 15 | | 5; 50 |
+| Replicas' rows, with charts | | 100; 1,000 | 7.5; 50 | | 50; over 1,000 |
+| Assemble | | 7.5; 1,000 | 1; 7.5 | | 10; over 1,000 |
+| Render | | 2; 25 | 2; 7.5 | | 2; 25 |
+| Commits per sync | 1 | 1.00 | 1.00 | 1.00 | 1.12 |
+| Syncs refused at least once | 0 | 3% | 0 | 0 | 4% |
+| Decisions applied | | 89.9% | 93.6% | 87.7% | 91.8% |
+| Computing | | 86.5% | 60.9% | 59.5% | 87.5% |
+| Sending: kernel; network interrupts | | 10.0%; 0.5% | 6.3%; 0.8% | 6.8%; 0.7% | 9.2%; 0.6% |
+| Waiting for the disk | | 0.3% | 1.1% | 1.2% | 0.2% |
+| Idle | | 2.7% | 30.9% | 31.8% | 2.4% |
+
+Two further storms† were far worse, while the host withheld CPU time: medians of 309 ms and 11.3 s, and p99s of 5.3 s and 18.5 s, with 2.6% and 9.1% of the ticks stolen. The storm leaves no CPU idle, so a slower machine turns it into an overload.
+
+**Why the slowest were slowest.** Without a feed they had more members: the p99 is 37 ms for one and 62 ms for 20. A long chart no longer matters: the medians are 12 and 12 ms for one member, and 24 and 25 ms for 20.
+In the storm and at 150/s, every size has the same p99, so those syncs queued for CPUs. The queue then adds work: only 42 to 44% of the replies were built from pushed rows alone, against 97% without a queue.
+
+**`apartFromFeed` is not usable yet.** It was 0.5 ms at 150/s and negative at 75/s. The phase with the feed alone directly follows the warm-up, and without syncs the nodes also prepare members on half of their CPUs, so it costs more than the same feed beside syncs.
+The run without a feed is the better figure. Subtracting its 5 s without syncs gives 15 ms, which for a like reason is too low.
+
+### What stands in the way
+
+A sync takes **5.4 times the CPU time of the limit**, and a twelfth of that of 0.5.0. The nodes are busy, so each needs less to do.
+
+| Threads, at 250 syncs/s | ms per sync | Largest parts, in shares of all Java samples |
+|---|---|---|
+| Apply workers | 11.7 | Evaluating rules 14%; the rest is flat. Parsing messages takes 12% over all threads. |
+| The store's compactions | 4.7 | Not separated from those that follow the load |
+| Extending charts | 4.1 | 13% |
+| Gateway loops: TLS, HTTP and rendering | 3.4 | |
+| Apply loop | 1.4 | 11% |
+| Log and peer connections | 1.8 | |
+| All others | 5.3 | |
+
+The feed is the larger obstacle for `visit-capacity`. At 75 syncs/s the nodes use 8 CPUs, of which the syncs need about 2; recomputation and compactions take 1.3 each.
+At 150/s the tablets' first syncs had a p99 of 136 ms, and the queue grew from there.
