@@ -19,6 +19,7 @@ What the first redesign of the visit sync and the fixes beside it left open. Ope
 
 ## Not run
 
+- `visit-capacity` for six minutes, its search for a rate, three alternating runs at full size, and a storm without the wait for prepared members. `apartFromFeed` must be repaired first.
 - The generator at 2,000 syncs/s on eight cores; 650 on three CPUs against a stub extrapolates to 1,730. The shards' joint search for a rate.
 - The check of six minutes at 700 syncs/s, estimated at 45 CPU minutes.
 - The peer's visit sync at full size. At a tiny scale it costs 1.7 ms per sync on the primary, without rules.
